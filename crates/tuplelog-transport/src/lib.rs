@@ -25,6 +25,7 @@ mod cpu_time;
 mod credential_files;
 mod credentials;
 mod datagram;
+mod descriptor_timer;
 mod descriptors;
 mod dialer;
 mod directory_lock;
@@ -63,6 +64,7 @@ pub use cpu_time::{
 pub use credential_files::renew_credentials;
 pub use credentials::is_credential_file;
 pub use datagram::{DatagramRequest, DatagramServer};
+pub use descriptor_timer::DescriptorTimer;
 pub use dialer::Dialer;
 pub use directory_lock::DirectoryLock;
 pub use driver::{Driver, IdleConfig, ReadyList};

@@ -11,21 +11,22 @@ mod link;
 mod sync_thread;
 mod workers;
 
+use std::io;
 use std::net::SocketAddr;
 use std::sync::{Arc, OnceLock, mpsc};
+use std::thread::{self, JoinHandle};
 use std::time::Instant;
 
 use parking_lot::Mutex;
-use tokio::runtime::{Handle, Runtime};
-use tokio::sync::Notify;
+use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
-use tokio::time::sleep_until;
+use tokio::sync::{Notify, oneshot};
 use tracing::{debug, info, warn};
 use tuplelog_protocol::control::ControlRequest;
 use tuplelog_protocol::ids::AgentId;
 use tuplelog_protocol::peer::{CheckpointCopy, CopyHeader, CopyQuery, Holder};
 use tuplelog_protocol::timing::NETWORK;
-use tuplelog_transport::{Dialer, Listener, SharedBytes, measure_cpu_time};
+use tuplelog_transport::{DescriptorTimer, Dialer, Listener, SharedBytes, measure_cpu_time};
 
 use self::cache::BufferCache;
 use self::holder_client::HolderClient;
@@ -64,7 +65,29 @@ pub struct StoreRuntime {
     pub report_requests: Arc<Notify>,
     /// Present once a server has been found.
     store: Arc<OnceLock<SharedStore>>,
-    _executors: [Runtime; 2],
+    _store_thread: ExecutorThread,
+    _bulk_executor: Runtime,
+}
+
+/// Runs the tasks of a runtime without threads, until it is dropped.
+struct ExecutorThread(Option<(oneshot::Sender<()>, JoinHandle<()>)>);
+
+impl ExecutorThread {
+    fn start(thread_name: &str, executor: Runtime) -> io::Result<Self> {
+        let (stop_sender, stop) = oneshot::channel();
+        let thread = thread::Builder::new().name(thread_name.into());
+        let thread = thread.spawn(move || _ = executor.block_on(stop))?;
+        Ok(Self(Some((stop_sender, thread))))
+    }
+}
+
+impl Drop for ExecutorThread {
+    fn drop(&mut self) {
+        if let Some((stop_sender, thread)) = self.0.take() {
+            drop(stop_sender);
+            let _ = thread.join();
+        }
+    }
 }
 
 impl StoreRuntime {
@@ -77,10 +100,16 @@ impl StoreRuntime {
         options: StoreOptions,
         inherited_copies: Vec<CheckpointCopy<SharedBytes>>,
     ) -> Result<Self, AgentError> {
-        let (executor, bulk_executor) = (
-            build_executor("checkpoints", 1)?,
-            build_executor("bulk-copies", options.config.max_push_count)?,
-        );
+        let executor = Builder::new_current_thread().enable_all().build();
+        let executor = executor.map_err(AgentError::Runtime)?;
+        let bulk_executor = Builder::new_multi_thread()
+            .worker_threads(options.config.max_push_count)
+            .thread_name("bulk-copies")
+            .enable_all()
+            .build()
+            .map_err(AgentError::Runtime)?;
+        let timer = executor.block_on(async { DescriptorTimer::new() });
+        let timer = timer.map_err(AgentError::Runtime)?;
         let bulk = bulk_executor.handle().clone();
         let syncs = start_sync_thread().map_err(AgentError::Runtime)?;
         let worker_listener =
@@ -112,6 +141,7 @@ impl StoreRuntime {
                     syncs,
                     prefetch_receiver,
                     &own_requests,
+                    timer,
                 )
                 .await;
         });
@@ -121,7 +151,9 @@ impl StoreRuntime {
             prefetches,
             report_requests,
             store,
-            _executors: [executor, bulk_executor],
+            _store_thread: ExecutorThread::start("checkpoints", executor)
+                .map_err(AgentError::Runtime)?,
+            _bulk_executor: bulk_executor,
         })
     }
 
@@ -131,12 +163,6 @@ impl StoreRuntime {
             .get()
             .map_or_else(Vec::new, |store| store.update(|store, _| store.list_held_copies()))
     }
-}
-
-fn build_executor(thread_name: &str, thread_count: usize) -> Result<Runtime, AgentError> {
-    let mut builder = tokio::runtime::Builder::new_multi_thread();
-    builder.worker_threads(thread_count).thread_name(thread_name).enable_all();
-    builder.build().map_err(AgentError::Runtime)
 }
 
 fn is_small(header: &CopyHeader) -> bool {
@@ -244,6 +270,7 @@ impl StoreTasks {
         syncs: mpsc::Sender<SyncRequest>,
         mut prefetches: UnboundedReceiver<CopyQuery>,
         report_requests: &Notify,
+        mut timer: DescriptorTimer,
     ) {
         let (store, changes) = &*self.store.0;
         let mut sample_at = Instant::now();
@@ -286,7 +313,7 @@ impl StoreTasks {
                 () = changes.notified() => {}
                 () = report_requests.notified() => store.lock().request_report(Instant::now()),
                 // Each timeout takes a sample, so the samples fall into step with the reports.
-                () = sleep_until(timeout.into()) => {
+                () = timer.sleep_until(timeout) => {
                     store.lock().handle_timeout(Instant::now());
                     let interval = self.cache.check_memory(&self.store);
                     sample_at = Instant::now() + interval;
