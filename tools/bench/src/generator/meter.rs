@@ -12,12 +12,18 @@ use crate::measurement::{Measurement, Sample};
 use crate::plan::Schedule;
 use crate::timeline::Phase;
 
+/// The most samples that wait for the histograms.
+const MAX_PENDING_SAMPLE_COUNT: usize = 1024;
+
 /// The measured interval, which the workers of one generator share.
 #[derive(Default)]
 pub struct Interval {
     /// A standby runs without them until its promotion, because reading the schedule is a logged call.
     times: OnceCell<IntervalTimes>,
-    pub measurement: RefCell<Measurement>,
+    measurement: RefCell<Measurement>,
+    /// The samples that `measurement` lacks. Its histograms are large, and a worker with a process of
+    /// its own would find none of them in the cache of its processor.
+    samples: RefCell<Vec<Sample>>,
 }
 
 struct IntervalTimes {
@@ -31,11 +37,38 @@ impl Interval {
     pub fn adopt_schedule(&self, schedule: &Schedule) {
         let histogram_count = if schedule.has_histogram_per_second { schedule.seconds } else { 1 };
         self.measurement.replace(Measurement::new(schedule.seconds, histogram_count));
+        self.samples.replace(Vec::with_capacity(MAX_PENDING_SAMPLE_COUNT));
         self.times.get_or_init(|| IntervalTimes {
             start: schedule.get_instant(0),
             disturbance: schedule.get_instant(schedule.disturbance_second),
             end: schedule.get_instant(schedule.seconds),
         });
+    }
+
+    fn add_sample(&self, sample: Sample) {
+        if self.times.get().is_some_and(|times| sample.completed_at >= times.start) {
+            if self.samples.borrow().len() == MAX_PENDING_SAMPLE_COUNT {
+                self.record_samples();
+            }
+            self.samples.borrow_mut().push(sample);
+        }
+    }
+
+    fn record_samples(&self) {
+        let mut measurement = self.measurement.borrow_mut();
+        for sample in self.samples.borrow_mut().drain(..) {
+            let times = self.times.get().expect("only an interval with times has samples");
+            measurement.record_sample(times.start, sample);
+            if sample.completed_at < times.disturbance {
+                measurement.steady_durations.add_duration(sample.completed_at - sample.started_at);
+            }
+        }
+    }
+
+    /// Returns the measurement of all completed calls.
+    pub fn take_measurement(&self) -> Measurement {
+        self.record_samples();
+        self.measurement.take()
     }
 
     pub fn get_end(&self) -> Option<Instant> {
@@ -137,13 +170,7 @@ impl Meter {
         }
         let (operation_count, byte_count) = (count as u64, bytes as u64);
         let sample = Sample { intended_at, started_at, completed_at, operation_count, byte_count };
-        if let Some(times) = self.interval.times.get() {
-            let mut measurement = self.interval.measurement.borrow_mut();
-            measurement.record_sample(times.start, sample);
-            if (times.start..times.disturbance).contains(&completed_at) {
-                measurement.steady_durations.add_duration(completed_at - started_at);
-            }
-        }
+        self.interval.add_sample(sample);
     }
 
     /// Reports the recovery, if one is in progress.

@@ -120,7 +120,7 @@ async fn run_workers(group: Group, rank: Option<u32>) -> Result<(u32, Summary)> 
     let mut ledger = Ledger::new(setup.group.seed);
     states.iter().for_each(|state| ledger.merge_ledger(&state.ledger));
     let step_counts = states.iter().map(|state| state.step).collect();
-    let measurement = interval.measurement.take();
+    let measurement = interval.take_measurement();
     Ok((rank, Summary { ledger, measurement, step_counts, is_restarted, end }))
 }
 
