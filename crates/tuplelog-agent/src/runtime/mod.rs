@@ -24,7 +24,7 @@ use tuplelog_protocol::ids::ProcessId;
 use tuplelog_protocol::job::{AssignmentId, ExitCause};
 use tuplelog_protocol::message::Role;
 use tuplelog_protocol::timing::{COMMANDS, POLLING, SERVERS};
-use tuplelog_transport::{ClusterFile, Dialer, Driver, RequestError};
+use tuplelog_transport::{ClusterFile, DescriptorTimer, Dialer, Driver, RequestError};
 
 use self::gangs::{advance_gang, start_gang_machine};
 use self::launch::Launcher;
@@ -113,8 +113,10 @@ pub fn run_agent(cluster_file: &Path, options: &AgentOptions) -> Result<(), Agen
             .map(|worker| (worker.get_assignment_id(), worker.placement_token));
         let (config, seed) = (AgentConfig::default(), fastrand::u64(..));
         let agent = Agent::new(Instant::now(), config, descriptor, workers, seed);
+        let mut driver = Driver::new(dialer, agent);
+        driver.descriptor_timer = Some(DescriptorTimer::new().map_err(AgentError::Runtime)?);
         let mut runtime = Runtime {
-            driver: Driver::new(dialer, agent),
+            driver,
             launcher,
             store: &mut store,
             watchdog,

@@ -33,6 +33,7 @@ pub use self::ready_list::ReadyList;
 use self::ready_list::Source;
 use crate::backoff::Backoff;
 use crate::datagram::ReceivedDatagram;
+use crate::descriptor_timer::DescriptorTimer;
 use crate::descriptors::check_own_limit;
 use crate::dialer::Dialer;
 use crate::error::ConnectError;
@@ -54,6 +55,8 @@ pub struct Driver<E> {
     pub dialer: Dialer,
     /// It applies from the next new connection on.
     pub idle_config: IdleConfig,
+    /// It replaces the timer of tokio, for an endpoint whose timeout mostly expires before it changes.
+    pub descriptor_timer: Option<DescriptorTimer>,
     /// When to close the idle connections next. The check needs no wakeup of its own, because a worker renews its lease.
     idle_check_at: Option<Instant>,
     links: Vec<Link>,
@@ -87,6 +90,7 @@ impl<E: Endpoint> Driver<E> {
         Self {
             endpoint,
             idle_config: IdleConfig::default(),
+            descriptor_timer: None,
             idle_check_at: None,
             links: Vec::new(),
             link_indexes: FxHashMap::default(),
@@ -392,6 +396,13 @@ impl<E: Endpoint> Driver<E> {
             return;
         }
         self.timer_deadline = deadline;
+        if let Some((timer, deadline)) = self.descriptor_timer.as_mut().zip(deadline) {
+            if timer.poll_deadline(&mut Context::from_waker(&self.timer_waker), deadline).is_ready()
+            {
+                self.timer_waker.wake_by_ref();
+            }
+            return;
+        }
         self.timer.set(deadline.map(|deadline| sleep_until(deadline.into())));
         if let Some(timer) = self.timer.as_mut().as_pin_mut()
             && timer.poll(&mut Context::from_waker(&self.timer_waker)).is_ready()
