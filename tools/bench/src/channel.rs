@@ -70,7 +70,9 @@ impl Channel {
     /// Opens an end in the space that `options` name.
     pub async fn open(options: &OpenOptions) -> Result<Self> {
         let name = format!("channel-{:016x}", fastrand::u64(..));
-        Ok(Self(options.clone().name(name).external(true).open_async().await?))
+        // It writes no file. Its `finish` would add a thread and a sync to the start of each worker.
+        let options = options.clone().name(name).external(true).sync_output(false);
+        Ok(Self(options.open_async().await?))
     }
 
     /// Sends `event` to the driver.
