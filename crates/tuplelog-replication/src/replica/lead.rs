@@ -94,13 +94,16 @@ impl<M: StateMachine, T> Replica<M, T> {
                 .is_quorum(|own| own.replica != self.address.replica && is_responsive(*own))
     }
 
-    /// Returns whether the entries of this leader reach a quorum only late, and the voters that are not evicted
-    /// can elect a successor. A transfer of the leadership would have to send those entries first.
-    pub(super) fn detect_late_entries(&self, tick: u64) -> bool {
+    /// Returns whether this leader is too slow to transfer its leadership, and the voters that are not evicted can
+    /// elect a successor. Either a transfer has timed out, or it would first have to send entries that are late.
+    pub(super) fn detect_slow_transfer(&self, tick: u64) -> bool {
+        let Some(leadership) = &self.leadership else { return false };
         let is_responsive = |voter| self.get_health(voter, tick) != Health::Silent;
-        self.leadership.is_some()
-            && !(self.membership)
-                .is_quorum(|own| is_responsive(*own) && !self.is_follower_late(*own, tick))
+        let has_failed =
+            tick < leadership.next_transfer_tick && !self.node.is_transferring_leadership();
+        let has_late_entries = !(self.membership)
+            .is_quorum(|own| is_responsive(*own) && !self.is_follower_late(*own, tick));
+        (has_failed || has_late_entries)
             && self.membership.is_quorum(|own| {
                 own.replica != self.address.replica
                     && is_responsive(*own)

@@ -79,8 +79,8 @@ impl<M: StateMachine, T> Replica<M, T> {
             tracing::warn!(shard = %self.address.shard, "stepping down: the connections for entries fail");
             return self.resign_leadership(context);
         }
-        if context.resources.eviction.is_some() && self.detect_late_entries(tick) {
-            tracing::warn!(shard = %self.address.shard, "stepping down: the server is evicted, and its entries are late");
+        if context.resources.eviction.is_some() && self.detect_slow_transfer(tick) {
+            tracing::warn!(shard = %self.address.shard, "stepping down: the server is evicted, and too slow for a transfer");
             return self.resign_leadership(context);
         }
         let (Some(leadership), Some(placement)) = (&self.leadership, &self.placement) else {

@@ -57,6 +57,8 @@ pub struct Network {
     pub capped_links: BTreeMap<usize, CappedLink>,
     /// The senders and the lanes on which all their messages are lost.
     pub blocked_lanes: BTreeSet<(usize, Lane)>,
+    /// The receivers whose messages take longer, each with that delay.
+    pub added_delays_ms: BTreeMap<usize, u64>,
 }
 
 impl Network {
@@ -71,7 +73,8 @@ impl Network {
             false if self.has_constant_delay => 1,
             false => rng.u64(1..4),
         };
-        (0..copy_count).map(draw_delay_ms).collect()
+        let added_delay_ms = self.added_delays_ms.get(&to).unwrap_or(&0);
+        (0..copy_count).map(draw_delay_ms).map(|delay_ms| delay_ms + added_delay_ms).collect()
     }
 
     /// Queues a bulk message of `length` bytes at `time_ms`, and returns the milliseconds until it has passed.

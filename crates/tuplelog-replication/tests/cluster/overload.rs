@@ -152,6 +152,27 @@ fn evicted_leader_with_late_entries_steps_down_only_if_the_others_can_replace_it
     }
 }
 
+#[test]
+fn evicted_leader_behind_a_queue_is_replaced_within_2_seconds() {
+    for delay_ms in (0..=1_400).step_by(100) {
+        let mut simulation = start_shards(3, &[&[0, 1, 2]], false);
+        MAX_PAYLOAD_BYTES.set(100);
+        // A queue grows gradually, so it causes no election.
+        for step_delay_ms in (0..=delay_ms).step_by(10) {
+            simulation.network.added_delays_ms.insert(0, step_delay_ms);
+            propose_puts(&mut simulation, 0, 10);
+        }
+        assert_eq!(simulation.find_leader(0), Some(0));
+        simulation.get_host(0).set_eviction(Some(EvictionCause::Slow));
+        for _ in 0..40 {
+            let count = usize::from(simulation.find_leader(0) == Some(0));
+            propose_puts(&mut simulation, 0, count);
+            simulation.run_for(45);
+        }
+        assert!(matches!(simulation.find_leader(0), Some(1 | 2)), "{delay_ms} ms");
+    }
+}
+
 fn is_saturated(simulation: &Simulation, node: usize) -> bool {
     simulation.nodes[node].host.as_ref().unwrap().is_saturated()
 }

@@ -20,6 +20,10 @@ pub struct HealthConfig {
     pub slowness_ratio: u32,
     /// From either rate on, the load of a server can explain the delay of its links.
     pub min_busy_load: Load,
+    /// Congestion evicts at most one in this many servers, which bounds the capacity that it costs an overloaded cluster.
+    pub servers_per_congested_server: usize,
+    /// A server with fewer calls per second holds up too few processes to count as congested.
+    pub min_congested_call_rate: u64,
     /// How long a server stays evicted after its blame, and an agent counts as broken.
     pub penalty: PenaltyConfig,
 }
@@ -31,6 +35,8 @@ impl Default for HealthConfig {
             heartbeat_timeout: SUPERVISION.heartbeat_timeout,
             slowness_ratio: 5,
             min_busy_load: Load::MIN_BUSY,
+            servers_per_congested_server: 10,
+            min_congested_call_rate: 200,
             penalty: PenaltyConfig {
                 min_duration: Duration::from_secs(10),
                 max_duration: Duration::from_secs(40),

@@ -5,6 +5,7 @@
 //! thresholds on the same evidence.
 
 mod config;
+mod congestion;
 mod cover;
 mod evidence;
 mod links;
@@ -128,6 +129,43 @@ impl HealthTable {
         for (store, _) in others.into_iter().filter(|(_, row)| row.penalty.is_active(now)) {
             if topology.can_avoid_server(store, &self.evicted_servers) {
                 self.evicted_servers.insert(Machine::Server(store));
+            }
+        }
+        self.evict_congested_servers(state, &topology, leader_store, now);
+    }
+
+    /// Many sources agree on a congestion, so it needs no confirmation. The control leader is exempt, because its
+    /// change would restart every lease.
+    fn evict_congested_servers(
+        &mut self,
+        state: &ControlState,
+        topology: &Topology<'_>,
+        leader_store: StoreId,
+        now: Uptime,
+    ) {
+        let Self { config, evidence, diagnoses, evicted_servers, .. } = self;
+        let server_links =
+            topology.servers.iter().map(|store| &evidence.server_reports[store].links);
+        let client_links = evidence.iter_client_reports(state).map(|(_, report)| &report.links);
+        let links = server_links.chain(client_links).flatten().copied();
+        let links = links.filter(|(store, _)| topology.servers.contains(store));
+        let max_count = topology.servers.len() / config.servers_per_congested_server;
+        for store in congestion::find_congested_servers(config, links) {
+            let (machine, report) = (Machine::Server(store), &evidence.server_reports[&store]);
+            let is_evicted = evicted_servers.contains(&machine);
+            if store == leader_store
+                || now < report.distrusted_until
+                || report.usual_load.operations_per_second < config.min_congested_call_rate
+                || evicted_servers.len() + usize::from(!is_evicted) > max_count
+                || !topology.can_avoid_server(store, evicted_servers)
+            {
+                continue;
+            }
+            let diagnosis = diagnoses.entry(machine).or_default();
+            diagnosis.penalty.record_fault(&config.penalty, now);
+            if evicted_servers.insert(machine) {
+                tracing::warn!(%store, "evicting a server whose packets queue");
+                diagnosis.fault = Some(LinkFault::Slow);
             }
         }
     }

@@ -437,6 +437,57 @@ fn server_whose_load_explains_its_delay_is_not_evicted() {
     assert_eq!(harness.run_and_list_blamed(7.0), slow_machines);
 }
 
+/// Returns a cluster whose servers have each had `call_rate` calls per second, and many bytes, for long.
+fn start_with_load(server_count: u32, call_rate: u64) -> Harness {
+    let mut harness = Harness::start_with_network(server_count, 20, 20);
+    let load = Load { operations_per_second: call_rate, bytes_per_second: 120 << 20 };
+    harness.network.loads.extend((0..server_count.into()).map(|store| (get_server(store), load)));
+    assert_eq!(harness.run_and_list_blamed(30.0), []);
+    harness
+}
+
+#[test]
+fn congestion_evicts_at_once_and_at_most_a_tenth_of_the_busy_servers() {
+    for server_count in [9, 10, 19, 30] {
+        for congested_count in [1, 2, 4, server_count - 1] {
+            let mut harness = start_with_load(server_count, 3_000);
+            let congested = Vec::from_iter((1..=congested_count.into()).map(get_server));
+            let qualities = congested.iter().map(|&server| (server, build_delay(200)));
+            // Only the way to these servers is slow.
+            let sources = (0..server_count.into()).map(get_server).chain((0..20).map(get_agent));
+            harness.network.link_qualities = (sources.into_iter())
+                .flat_map(|source| {
+                    qualities.clone().map(move |(end, delay)| ((source, end), delay))
+                })
+                .collect();
+            let is_usual = 2 * congested_count > server_count;
+            let expected_count = if is_usual { 0 } else { congested_count.min(server_count / 10) };
+            for seconds in [1.0, 60.0] {
+                let blamed = harness.run_and_list_blamed(seconds);
+                let case = format!("{congested_count} of {server_count}: {blamed:?}");
+                assert_eq!(blamed.len(), expected_count as usize, "{case}");
+                assert!(blamed.iter().all(|server| congested.contains(server)), "{case}");
+            }
+            harness.network.link_qualities.clear();
+            assert_eq!(harness.run_and_list_blamed(12.0), []);
+        }
+    }
+}
+
+#[test]
+fn congestion_spares_the_control_leader_a_server_without_calls_and_one_that_has_paused() {
+    let pause = LinkQuality::Delay { median: Duration::ZERO, sample_count: 2, stall_count: 1 };
+    for (store, call_rate, quality) in
+        [(0, 3_000, build_delay(200)), (1, 10, build_delay(200)), (1, 3_000, pause)]
+    {
+        let mut harness = start_with_load(20, call_rate);
+        let links = (0..20).flat_map(|number| [get_server(number), get_agent(number)]);
+        harness.network.link_qualities =
+            links.map(|source| ((source, get_server(store)), quality)).collect();
+        assert_eq!(harness.run_and_list_blamed(10.0), [], "{store}, {call_rate}, {quality:?}");
+    }
+}
+
 #[test]
 fn weakest_server_of_a_saturated_cluster_is_not_evicted() {
     for (usual_rate, rate, median_ms, delay_ms, expected_count) in [
