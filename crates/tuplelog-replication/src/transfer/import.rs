@@ -147,8 +147,8 @@ impl<M: StateMachine> Import<M> {
         if is_delayed || matches!(self.phase, Phase::Staging | Phase::Staged) {
             return;
         }
+        self.requests.update_sources(tick, [self.leader, leader], invitation.sources);
         (self.leader, self.heard_tick) = (leader, tick);
-        self.requests.sources = invitation.sources;
         self.leader_memory_bytes = invitation.memory_bytes;
         if self.phase == Phase::Waiting || self.offer.is_some() {
             self.end_pass(None);

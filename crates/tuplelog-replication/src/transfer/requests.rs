@@ -9,6 +9,8 @@ use crate::config::count_ticks;
 /// duplicate response shows that a request was slow rather than lost, and so raises the upper limit.
 const MIN_TIMEOUT_TICKS: u64 = count_ticks(250);
 const MAX_TIMEOUT_TICKS: u64 = count_ticks(4_000);
+/// The timeout at a source that the leader no longer lists. It may only lag, with its response in transit.
+const UNLISTED_TIMEOUT_TICKS: u64 = count_ticks(500);
 
 struct Outstanding {
     request: PieceRequest,
@@ -44,6 +46,26 @@ impl Requests {
 
     pub fn clear(&mut self) {
         self.outstanding.clear();
+    }
+
+    /// Adopts the `sources` of an invitation from `leader`, which follows one from `last_leader`. A request waits its
+    /// full timeout only at one of those or at `leader`, so that a shard which needs this replica waits for no dead one.
+    pub fn update_sources(
+        &mut self,
+        tick: u64,
+        [last_leader, leader]: [Member; 2],
+        sources: Vec<Member>,
+    ) {
+        for own in &mut self.outstanding {
+            let source = own.source.unwrap_or(last_leader);
+            if source != leader && !sources.contains(&source) {
+                own.due_tick = own.due_tick.min(tick + UNLISTED_TIMEOUT_TICKS);
+            }
+            if matches!(own.request, PieceRequest::Payloads(_)) {
+                own.source = Some(source).filter(|source| *source != leader);
+            }
+        }
+        self.sources = sources;
     }
 
     pub fn push_request(&mut self, tick: u64, source: Option<Member>, request: PieceRequest) {

@@ -19,6 +19,10 @@ impl CappedLink {
         self.queues.entry((sender, lane)).or_default().push_back((message.len(), message));
     }
 
+    pub fn drop_messages(&mut self, sender: usize) {
+        self.queues.retain(|(own, _), _| *own != sender);
+    }
+
     pub fn sum_queued_bytes(&self) -> usize {
         self.queues.values().flatten().map(|(length, _)| length).sum()
     }

@@ -4,7 +4,7 @@ use tuplelog_protocol::health::EvictionCause;
 use tuplelog_protocol::ids::ShardId;
 use tuplelog_replication::{HostConfig, Lane};
 
-use crate::machine::{MAX_PAYLOAD_BYTES, build_payload};
+use crate::machine::{MAX_PAYLOAD_BYTES, QUEUE_LENGTH, build_payload};
 use crate::simulation::Simulation;
 
 const MIB: usize = 1 << 20;
@@ -90,6 +90,38 @@ fn urgent_command_passes_those_that_wait_for_a_follower() {
     simulation.run_until(100, |this| this.histories[0].contains(&command_id));
     simulation.run_until(60_000, |this| this.histories[0].len() == 25);
     assert_ne!(simulation.histories[0].last(), Some(&command_id));
+}
+
+#[test]
+fn catch_up_does_not_wait_for_a_source_that_has_died() {
+    QUEUE_LENGTH.set(500);
+    for (dead_node, death_ms) in
+        [0, 1].into_iter().flat_map(|node| (1..14).map(move |second| (node, 1_000 * second)))
+    {
+        let mut simulation = start_shards(4, &[&[0, 1, 2]], false);
+        for index in 0..3 {
+            simulation.kill_node(index);
+            let storage = &mut simulation.nodes[index].config.storage;
+            (storage.snapshot_log_bytes, storage.tail_bytes) = (1 << 20, 1 << 10);
+            simulation.start_node(index);
+        }
+        simulation.run_for(5_000);
+        propose_puts(&mut simulation, 0, 12);
+        simulation.run_for(10_000);
+        cap_link(&mut simulation, 3);
+        simulation.move_shard(0, &[0, 1, 2, 3]);
+        simulation.run_for(death_ms);
+        simulation.kill_node(dead_node);
+        // The model would deliver what a dead sender has queued.
+        simulation.network.capped_links.get_mut(&3).unwrap().drop_messages(dead_node);
+        let mut idle_ms = 0;
+        while count_applied(&simulation, 3, 0) < 12 {
+            simulation.run_for(10);
+            idle_ms +=
+                10 * u64::from(simulation.network.capped_links[&3].sum_queued_bytes() < 10_000);
+            assert!(idle_ms < 1_500, "node {dead_node} died after {death_ms} ms");
+        }
+    }
 }
 
 /// Node 0 has a capped link and follows four leaders. Shard 0 has lost its other follower.
