@@ -11,6 +11,6 @@ Meanwhile the other replicas of the server had paused in favour of that one. The
 
 **Wrong guesses.** The first test killed the source early in a long copy, where the other source keeps the link busy. The first fix took the requests at a source that had become the leader for lost, and copied 22% more bytes.
 
-**Cost.** A source that stops being current while its piece is in transit can cause one duplicate of that piece.
+**Cost.** A source that stops being current while its piece is in transit can cause one duplicate of that piece. In 5 of the 26 cases of the test, the link carried one piece more.
 
 **Test.** `catch_up_does_not_wait_for_a_source_that_has_died`.
