@@ -48,3 +48,20 @@ Rates on this machine varied by a factor of two. So two builds ran *at the same 
 | A LIFO cache for each thread in front of mimalloc, whose free list is the top miss | all, with the kernel: 84.2, 82.1 | no: it is an allocator of our own, and no Python or C worker would gain |
 | The system allocator | all, with the kernel: 80.4, 92.8 | no |
 | All kept rows, with inputs and outputs of engines that are half and a quarter as large | generator: 25.8, 18.7; engines: 16.7, 15.0; socket threads: 6.3, 6.1; all, with the kernel: 79.4, 68.9 | |
+
+Trimming prefetches its records and payload rows too, and a page of an `IdMap` now has a mask of its values, so that a removal reads no other slot. Neither was timed alone.
+Loads for values of any length gave the generator 16.0 µs against 14.3.
+
+## Few calls for each server
+
+`mixed` with heavy-tailed tuples, 18,000 calls/s on 8 servers of 4 threads, one run. A call costs the servers 320 µs instead of 25, in 4.3 context switches of the three kinds of thread below and 5.3 packets.
+
+| Threads of all servers | Cores | Context switches per second | Largest parts |
+|---|---|---|---|
+| Tuple engines | 2.5 | 19,800 | a quarter Raft and apply, a seventh `send`, a seventh receiving from peers |
+| Socket threads | 1.1 | 23,400 | one wakeup for each request and each reply |
+| Writers of tuple logs | 1.0 | 35,100 | a quarter the extents and the inode of segments that were never written before |
+
+- The channel of a writer spins and yields before it blocks, which was 9% of that thread. With the channel of the standard library, three simultaneous pairs gave 82 and 73, 78 and 74, and 81 and 84 µs for each call. It was not kept.
+- Zeros in new segments would save that quarter, and double the bytes that a growing log writes. It was not tried.
+- Rounds at lower rates would save packets and add about 2 ms to each call. On separate machines, which are bound by latency, runs without rounds were faster ([forwarding.md](forwarding.md#calls-in-flight-as-the-trigger)). It was not tried.

@@ -27,6 +27,8 @@ const EMPTIED_SEGMENTS_PER_PASS: u64 = 8;
 /// A taken tuple waits up to about a minute for the checkpoint of its taker. Processes save theirs at different
 /// times, so the files of that minute hold the writes of this many seconds as garbage, and empty without a copy.
 const GARBAGE_SECOND_COUNT: u64 = 30;
+/// A log that has recently written fewer segments has no commits that the cleaner would delay much.
+const MIN_WAVE_SEGMENT_COUNT: u64 = 4;
 /// From [`Pressure::Full`] on, the cleaner allows one byte of garbage for this many live bytes.
 pub(super) const FULL_LIVE_PER_GARBAGE: u64 = 20;
 
@@ -84,7 +86,9 @@ impl LogStore {
         // Recent payloads are likely to be released soon, which frees their files without a copy.
         let recent_bytes = (self.estimate_recent_bytes(GARBAGE_SECOND_COUNT).min(2 * live_bytes))
             .max(self.get_turnover_bytes());
-        let optional_bytes = live_bytes / 8 * 5 + segment_bytes / 2 * 3 + recent_bytes;
+        let is_in_wave = self.reclaim.is_in_release_wave(MIN_WAVE_SEGMENT_COUNT * segment_bytes);
+        let wave_bytes = if is_in_wave { length } else { 0 };
+        let optional_bytes = live_bytes / 8 * 5 + segment_bytes / 2 * 3 + recent_bytes + wave_bytes;
         let allowed_bytes = live_bytes / live_per_garbage
             + segment_bytes / 2
             + self.scale_by_put_capacity(optional_bytes);

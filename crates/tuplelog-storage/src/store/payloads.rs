@@ -52,7 +52,10 @@ impl LogStore {
 
     /// Releases a payload. Reads that have started still succeed.
     pub fn release_payload(&mut self, shard: ShardId, payload: PayloadId) {
-        self.get_replica_mut(shard).table.remove(payload);
+        let table = &mut self.get_replica_mut(shard).table;
+        let previous_bytes = table.get_payload_bytes();
+        table.remove(payload);
+        self.reclaim.recent_released_bytes += previous_bytes - table.get_payload_bytes();
     }
 
     /// Starts to load what releasing `payloads` will touch into the cache of the processor.

@@ -20,6 +20,8 @@ pub(super) struct Reclaim {
     pub is_paused: bool,
     /// The length of the recent frames. It loses a quarter each second.
     pub recent_written_bytes: u64,
+    /// The same for the released payloads.
+    pub recent_released_bytes: u64,
     /// The lowest ticket that an unreferenced file waits for.
     awaited_ticket: Option<WriteTicket>,
 }
@@ -28,6 +30,14 @@ impl Reclaim {
     pub(super) fn resume(&mut self) {
         (self.is_due, self.is_paused) = (true, false);
         self.recent_written_bytes -= self.recent_written_bytes / RECENT_SECOND_COUNT;
+        self.recent_released_bytes -= self.recent_released_bytes / RECENT_SECOND_COUNT;
+    }
+
+    /// Returns whether the log has recently written at least `min_written_bytes`, and released half as much
+    /// again. The rest of the payloads in its emptiest files is then usually released too.
+    pub(super) fn is_in_release_wave(&self, min_written_bytes: u64) -> bool {
+        self.recent_written_bytes >= min_written_bytes
+            && self.recent_released_bytes > self.recent_written_bytes / 2 * 3
     }
 
     pub(super) fn handle_durable_ticket(&mut self, ticket: WriteTicket) {

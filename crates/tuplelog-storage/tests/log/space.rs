@@ -163,6 +163,28 @@ fn busy_log_waits_for_the_checkpoints_that_release_its_payloads() {
 }
 
 #[test]
+fn wave_of_checkpoints_empties_its_files_without_a_copy() {
+    const PROCESS_COUNT: usize = 500;
+    let options = Options { segment_bytes: SEGMENT_BYTES, ..Options::tiny() };
+    let mut driver = Driver::create_with(MemoryFileSystem::new(1), options);
+    let mut rng = fastrand::Rng::with_seed(1);
+    // The processes have started together, so their first checkpoints are close to each other.
+    let mut processes = Vec::from_iter((0..PROCESS_COUNT).map(|_| (rng.u32(22..30), Vec::new())));
+    for second in 1..=32 {
+        for _ in 0..256 {
+            processes[rng.usize(..PROCESS_COUNT)].1.push(driver.put_payload(SHARD, PAYLOAD_BYTES));
+        }
+        for (_, taken) in processes.iter_mut().filter(|(period, _)| second == *period) {
+            taken.drain(..).for_each(|id| driver.store.release_payload(SHARD, id));
+        }
+        advance_seconds(&mut driver, 1);
+    }
+    let usage = driver.store.get_usage();
+    assert_eq!(usage.cleaned_bytes, 0);
+    assert!(usage.used_bytes <= 3 * usage.live_bytes + RESERVE_BYTES, "{usage:?}");
+}
+
+#[test]
 fn removed_replica_frees_its_space() {
     let (mut driver, mut live) = (create_driver(None), VecDeque::new());
     (0..500).for_each(|_| put_batch(&mut driver, &mut live));
