@@ -1,7 +1,7 @@
 //! Balances the preferred leaders.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use tuplelog_protocol::cluster::MIN_LARGE_SERVER_COUNT;
 use tuplelog_protocol::ids::{ShardId, ShardKind};
@@ -13,21 +13,42 @@ use super::{Plan, ServerIndex, ShardLoads};
 const MAX_TARGET_LOAD_FRACTION: f64 = 0.9;
 /// Each shard counts for this fraction of the mean load besides its own, so idle ones are spread too.
 const BASE_LOAD_FRACTION: f64 = 0.1;
+/// A server becomes hot at this multiple of the mean load, and stays so down to the second.
+const HOT_LOAD_RATIO: f64 = 3.0;
+const LASTING_HOT_LOAD_RATIO: f64 = 2.5;
 
 impl Plan<'_> {
     /// Gives the servers equal shares of the leaders of each kind, as far as the members allow. The
     /// control shard has no preferred leader, because each change of its leader restarts every lease.
     pub(super) fn balance_leaders(&mut self, loads: &ShardLoads) {
         self.reserve_control_members();
-        for kind in [ShardKind::Chunk, ShardKind::Checkpoint] {
-            let led_shards = self.assign_missing_leaders(kind);
-            self.balance_counts(led_shards);
-        }
         let tuple_shards = self.assign_missing_leaders(ShardKind::Tuple);
         match loads {
             ShardLoads::Idle => self.balance_counts(tuple_shards),
             ShardLoads::Unknown => {}
-            ShardLoads::Measured(rates) => self.balance_loads(&tuple_shards, rates),
+            ShardLoads::Measured(rates) => {
+                let server_loads = self.balance_loads(&tuple_shards, rates);
+                self.reserve_hot_servers(&server_loads);
+            }
+        }
+        for kind in [ShardKind::Chunk, ShardKind::Checkpoint] {
+            let led_shards = self.assign_missing_leaders(kind);
+            if *loads != ShardLoads::Unknown {
+                self.balance_counts(led_shards);
+            }
+        }
+    }
+
+    /// The link of the server with the hottest key limits the whole cluster, and the leader of a chunk sends it twice.
+    fn reserve_hot_servers(&mut self, server_loads: &[f64]) {
+        let leader_count = self.servers.iter().filter(|server| server.can_lead()).count();
+        let mean_load = server_loads.iter().sum::<f64>() / leader_count as f64;
+        let chunk_shards = self.shards.iter().filter(|shard| shard.id.kind.stores_chunks());
+        let chunk_leaders = BTreeSet::from_iter(chunk_shards.filter_map(|shard| shard.leader));
+        for (index, (server, load)) in self.servers.iter_mut().zip(server_loads).enumerate() {
+            let is_cold = chunk_leaders.contains(&index);
+            let min_ratio = if is_cold { HOT_LOAD_RATIO } else { LASTING_HOT_LOAD_RATIO };
+            server.is_reserved_for_calls = *load >= min_ratio * mean_load;
         }
     }
 
@@ -50,8 +71,12 @@ impl Plan<'_> {
         }
     }
 
-    /// Repeats the transfer that most reduces the sum of the squared loads of the servers.
-    fn balance_loads(&mut self, led_shards: &[Vec<usize>], rates: &BTreeMap<ShardId, f64>) {
+    /// Repeats the transfer that most reduces the sum of the squared loads of the servers, and returns those loads.
+    fn balance_loads(
+        &mut self,
+        led_shards: &[Vec<usize>],
+        rates: &BTreeMap<ShardId, f64>,
+    ) -> Vec<f64> {
         let base_load = BASE_LOAD_FRACTION * rates.values().sum::<f64>() / rates.len() as f64;
         let get_load = |shard: ShardId| base_load + rates.get(&shard).unwrap_or(&0.0);
         let shard_loads: Vec<f64> = self.shards.iter().map(|shard| get_load(shard.id)).collect();
@@ -66,7 +91,7 @@ impl Plan<'_> {
                     .then(|| (shard_loads[shard] * (server_loads[source] - new_load), transfer))
             });
             let best = gains.max_by(|first, second| first.0.total_cmp(&second.0));
-            let Some((_, (shard, source, target))) = best else { return };
+            let Some((_, (shard, source, target))) = best else { return server_loads };
             server_loads[source] -= shard_loads[shard];
             server_loads[target] += shard_loads[shard];
             self.shards[shard].leader = Some(target);

@@ -178,6 +178,8 @@ struct ServerPlan<'a> {
     rack_index: usize,
     /// Whether it leads no data shard, because it has a replica of the control shard of a large cluster.
     is_reserved_for_control: bool,
+    /// Whether it leads no chunk or checkpoint shard, because its tuple shards get far more calls than the mean.
+    is_reserved_for_calls: bool,
     /// The number of members on the server, indexed by `ShardKind`.
     replica_counts: [usize; ShardKind::ALL.len()],
     /// The number of those that are being copied to it.
@@ -248,7 +250,8 @@ impl ServerPlan<'_> {
     }
 
     fn can_lead(&self) -> bool {
-        self.view.health == Health::Up && !self.view.is_evicted && !self.is_reserved_for_control
+        self.view.health == Health::Up
+            && !(self.view.is_evicted || self.is_reserved_for_control || self.is_reserved_for_calls)
     }
 }
 
@@ -285,6 +288,7 @@ impl<'a> Plan<'a> {
         let servers = views.iter().enumerate().map(|(index, view)| ServerPlan {
             view,
             is_reserved_for_control: false,
+            is_reserved_for_calls: false,
             rack_index: *rack_indexes.entry(&view.descriptor.rack).or_insert(index),
             replica_counts: Default::default(),
             joining_count: 0,

@@ -549,6 +549,26 @@ fn leader_of_a_hot_shard_leads_no_other_and_noise_moves_no_leader() {
 }
 
 #[test]
+fn server_with_a_hot_key_leads_no_chunks_until_that_has_clearly_cooled() {
+    let mut model = Model::with_settings(0..20, |settings| settings);
+    for hot_shard in (0..40).step_by(7).map(ShardId::tuple) {
+        // These factors make its server 3.3, 2.7, 1.8 and 2.7 times as busy as the mean.
+        for (factor, is_reserved) in [(8.4, true), (6.6, true), (4.0, false), (6.6, false)] {
+            let shards = model.list_records(ShardKind::Tuple).map(|record| record.placement.shard);
+            let rates = shards.map(|shard| (shard, if shard == hot_shard { factor } else { 1.0 }));
+            model.loads = ShardLoads::Measured(rates.collect());
+            model.run_until_stable();
+            let leader = model.cluster.placements()[&hot_shard].placement.preferred_leader.unwrap();
+            let counts = [ShardKind::Chunk, ShardKind::Checkpoint]
+                .map(|kind| model.count_leaders(kind)[leader.0 as usize]);
+            assert_eq!(counts == [0, 0], is_reserved, "{hot_shard}, {factor}: {counts:?}");
+            model.loads = ShardLoads::Unknown;
+            assert_eq!(model.plan_changes(), []);
+        }
+    }
+}
+
+#[test]
 fn evicted_server_gets_no_leader_by_load_until_it_is_readmitted() {
     let mut model = Model::new(0..6);
     set_hot_shard(&mut model, ShardId::tuple(0), 0);
