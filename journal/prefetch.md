@@ -52,6 +52,38 @@ Rates on this machine varied by a factor of two. So two builds ran *at the same 
 Trimming prefetches its records and payload rows too, and a page of an `IdMap` now has a mask of its values, so that a removal reads no other slot. Neither was timed alone.
 Loads for values of any length gave the generator 16.0 µs against 14.3.
 
+## Result
+
+81579a27 against 9e85ec17, which also has the other changes between them. The machine had a load average of 60 to 100 from builds, so only the simultaneous pairs are steady.
+
+| Load | Figure | 81579a27 | 9e85ec17 |
+|---|---|---|---|
+| `put-take --processes 2000`, simultaneous | µs for each call, all threads | 89.5, 88.5, 81.8 | 79.7, 76.6, 73.4 |
+| the same, alternated | thousand calls/s; Valkey in the same rounds: 40, 70, 66 | 52, 83, 103 | 56, 100, 102 |
+| | p99, ms; Valkey: 111, 50, 56 | 77, 70, 46 | 76, 44, 52 |
+| `hot-key --processes 2000`, alternated | thousand calls/s | 77, 75, 98 | 84, 76, 109 |
+| `put-take --processes 1`, alternated | p50, ms | 0.61, 0.67, 0.66 | 0.62, 0.60, 0.69 |
+| `put-take --processes 80 --batch 64`, simultaneous | µs for each tuple | 17.8, 20.5, 19.1 | 18.3, 21.9, 19.1 |
+
+A call costs 10 to 13% less. Batches, whose state is warm, may cost up to 6% more. That is 1.4 to 1.5 times Valkey on these cores, so **twice is missed**. With 3, 4, 5, 6 and 8 shards Valkey carried 56, 77, 93, 93 and 50
+thousand calls/s in one run each, so its best is about one shard for two cores.
+
+## What stands in the way
+
+In the quietest run after the change, which lasted 34 s and included a [wave of checkpoints](checkpoint-waves.md), a call cost 47 µs:
+
+| µs for each call | Kernel | User |
+|---|---|---|
+| Generator | 9.5 | 13.7 |
+| Socket threads | 6.6 | 3.7 |
+| Engines | 1.3 | 9.6 |
+| Writers, snapshots and the cleaner | 1.1 | 1.7 |
+
+- A third is the UDP path of the kernel, for a socket that is cold too. One socket for all handles of a thread would allow batches there. It was not built: a worker has one handle, so only the benchmark would gain, and each client
+  of Valkey has a connection of its own.
+- The user time is flat. The prefetch of the 148 lines of a handle and of what they point to is its largest item, then the tasks and wakers of tokio, and the free lists of the allocator.
+- One or two of the ten cores are idle, while threads wait for three or four cores' worth of time, because this kernel packs woken threads onto busy cores.
+
 ## Few calls for each server
 
 `mixed` with heavy-tailed tuples, 18,000 calls/s on 8 servers of 4 threads, one run. A call costs the servers 320 µs instead of 25, in 4.3 context switches of the three kinds of thread below and 5.3 packets.
