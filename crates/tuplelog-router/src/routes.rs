@@ -2,7 +2,7 @@
 
 use std::time::Instant;
 
-use rustc_hash::{FxHashMap, FxHashSet};
+use rustc_hash::FxHashMap;
 use tuplelog_protocol::cluster::ShardRoute;
 use tuplelog_protocol::ids::{ShardId, StoreId, Term};
 
@@ -11,6 +11,8 @@ use crate::failure_detector::FailureDetector;
 #[derive(Debug)]
 pub(crate) struct Routes {
     shards: FxHashMap<ShardId, ShardRoute>,
+    /// The number of `shards` that each server leads, unless that is 0.
+    leadership_counts: FxHashMap<StoreId, u32>,
     servers: Vec<StoreId>,
     replica_rotation: usize,
     /// A counter that other choices also advanced could skip the same servers in every round.
@@ -21,6 +23,7 @@ impl Routes {
     pub fn new(rotation: usize) -> Self {
         Self {
             shards: FxHashMap::default(),
+            leadership_counts: FxHashMap::default(),
             servers: Vec::new(),
             replica_rotation: rotation,
             server_rotation: rotation,
@@ -38,9 +41,27 @@ impl Routes {
 
     /// Returns whether the known shards have at least `count` leaders.
     pub fn has_leaders(&self, count: usize) -> bool {
-        let mut leaders = FxHashSet::default();
-        (self.shards.values().filter_map(|route| route.leader))
-            .any(|leader| leaders.insert(leader) && leaders.len() >= count)
+        self.leadership_counts.len() >= count
+    }
+
+    /// Returns whether `store` leads no shard although three in four servers do. A dead or evicted server
+    /// loses its leaderships seconds before the routes omit it, and a new client has no failure to go by.
+    fn lacks_leadership(&self, store: StoreId) -> bool {
+        4 * self.leadership_counts.len() >= 3 * self.servers.len().max(4)
+            && !self.leadership_counts.contains_key(&store)
+    }
+
+    fn count_leader_change(&mut self, previous: Option<StoreId>, successor: Option<StoreId>) {
+        if let Some(store) = successor {
+            *self.leadership_counts.entry(store).or_default() += 1;
+        }
+        if let Some(store) = previous {
+            let count = self.leadership_counts.get_mut(&store).expect("each leader is counted");
+            *count -= 1;
+            if *count == 0 {
+                self.leadership_counts.remove(&store);
+            }
+        }
     }
 
     pub fn get_servers(&self) -> &[StoreId] {
@@ -58,13 +79,16 @@ impl Routes {
             route.term >= term && (route.leader.is_some() || leader == from)
         });
         if is_better {
-            self.shards.insert(route.shard, route);
+            let successor = route.leader;
+            let previous = self.shards.insert(route.shard, route);
+            self.count_leader_change(previous.and_then(|route| route.leader), successor);
         }
     }
 
     pub fn forget_leader(&mut self, shard: ShardId, store: StoreId) {
         if let Some(route) = self.shards.get_mut(&shard) {
-            route.leader.take_if(|leader| *leader == store);
+            let previous = route.leader.take_if(|leader| *leader == store);
+            self.count_leader_change(previous, None);
         }
     }
 
@@ -79,7 +103,7 @@ impl Routes {
         Self::choose_among(detector, now, &self.shards.get(&shard)?.replicas, self.replica_rotation)
     }
 
-    /// Chooses in turn among the replicas of `shard` that are not slow and have no unresolved failure. A route
+    /// Chooses in turn among the replicas of `shard` that lead, are not slow and have no unresolved failure. A route
     /// lists a dead follower until its leader changes, and each attempt at it would cost a call its timeout.
     pub fn choose_responsive_replica(
         &mut self,
@@ -90,7 +114,9 @@ impl Routes {
     ) -> Option<StoreId> {
         let route = self.shards.get(&shard)?;
         let is_responsive = |store: &StoreId| {
-            !detector.has_unresolved_failure(*store) && !detector.is_slow(now, *store)
+            !detector.has_unresolved_failure(*store)
+                && !detector.is_slow(now, *store)
+                && !self.lacks_leadership(*store)
         };
         if prefers_leader && route.leader.is_some_and(|leader| is_responsive(&leader)) {
             return route.leader;
@@ -98,8 +124,9 @@ impl Routes {
         let mut responsive = route.replicas.iter().copied().filter(is_responsive);
         let index =
             self.replica_rotation.wrapping_add(1).checked_rem(responsive.clone().count())?;
+        let replica = responsive.nth(index);
         self.replica_rotation = self.replica_rotation.wrapping_add(1);
-        responsive.nth(index)
+        replica
     }
 
     /// Chooses the discovered servers in turn.

@@ -8,8 +8,8 @@ use tuplelog_protocol::cluster::{LeaseHolder, ShardRoute};
 use tuplelog_protocol::control::ControlRequest;
 use tuplelog_protocol::ids::{ShardId, StoreId, Term};
 use tuplelog_protocol::message::{
-    BusyCause, Channel, ClientMessageBody, ForwardableRequest, Refusal, RequestId, Response,
-    ServerMessage, ServerRequest,
+    BusyCause, Channel, ClientMessageBody, FetchMode, ForwardableRequest, Refusal, Request,
+    RequestId, Response, ServerMessage, ServerRequest,
 };
 use tuplelog_router::{Endpoint, Router, Transmit};
 
@@ -173,6 +173,50 @@ fn relayed_fence_follows_a_new_leader_and_ignores_the_late_refusal_of_the_old_on
     client.reply(&transmit, Err(Refusal::NotLeader(None)));
     assert!(client.advance(100).is_empty());
     assert_eq!(client.router.get_route(forwarded.shard).unwrap().leader, Some(StoreId(7)));
+}
+
+#[test]
+fn new_client_fetches_from_no_follower_that_has_lost_its_leaderships() {
+    let mut client = Client::new(0, 20);
+    let stores = [0, 1, 2].map(|index| get_leader(ShardId::tuple(index * SHARDS_PER_SERVER)));
+    let route =
+        ShardRoute { replicas: stores.into(), ..create_route(ShardId::chunk(0), 1, stores[0]) };
+    client.router.handle_routes(client.now, stores[0], vec![route]);
+    let list_receivers = |client: &mut Client| {
+        for _ in 0..6 {
+            let fetch = Request::FetchTuples(Vec::new(), FetchMode::Declinable);
+            client.router.send(client.now, ShardId::chunk(0), fetch);
+        }
+        BTreeSet::from_iter(client.collect_requests().iter().map(|transmit| transmit.store))
+    };
+    assert_eq!(list_receivers(&mut client), stores.into());
+
+    let lost_shards = client.shards.iter().filter(|&&shard| get_leader(shard) == stores[2]);
+    let routes = lost_shards.map(|&shard| create_route(shard, 2, stores[0])).collect();
+    client.router.handle_routes(client.now, stores[0], routes);
+
+    assert_eq!(list_receivers(&mut client), [stores[0], stores[1]].into());
+}
+
+#[test]
+fn missed_fetch_also_goes_to_the_replicas_that_have_failed_earlier() {
+    let (mut router, now) = (Router::new(0), Instant::now());
+    let (shard, stores) = (ShardId::tuple(0), [1, 2, 3].map(StoreId));
+    let route = ShardRoute { replicas: stores.into(), ..create_route(shard, 1, stores[0]) };
+    router.handle_routes(now, stores[0], vec![route]);
+    stores[..2].iter().for_each(|&store| router.handle_disconnect(now, store, Channel::Bulk));
+    let later = now + Duration::from_secs(60);
+
+    for _ in 0..3 {
+        router.send_to_any_replica(
+            later,
+            shard,
+            Request::FetchTuples(Vec::new(), FetchMode::Mandatory),
+        );
+    }
+
+    let receivers = std::iter::from_fn(|| Some(router.poll_transmit()?.store));
+    assert_eq!(BTreeSet::from_iter(receivers), stores.into());
 }
 
 #[test]

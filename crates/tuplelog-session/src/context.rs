@@ -276,6 +276,9 @@ impl Context {
             Purpose::Fetch(fetch) if fetch.prefers_leader() => {
                 self.router.send_to_leader_first(self.now, shard, request)
             }
+            Purpose::Fetch(fetch) if fetch.is_mandatory() => {
+                self.router.send_to_any_replica(self.now, shard, request)
+            }
             _ => self.router.send(self.now, shard, request),
         };
         self.pending.insert(id, PendingRequest { shard, purpose, unanswered_since, sequence });

@@ -142,6 +142,25 @@ impl Router {
         self.start_request(now, ClientMessageBody::Shard(shard, request), true)
     }
 
+    /// Like [`Self::send`], for a fetch that has been missed several times. The replicas that a first attempt
+    /// prefers may all lag for good, so this goes to each in turn that is not suspected.
+    pub fn send_to_any_replica(
+        &mut self,
+        now: Instant,
+        shard: ShardId,
+        request: Request,
+    ) -> RequestId {
+        self.last_number += 1;
+        let message = ClientMessage {
+            id: RequestId(self.last_number),
+            body: ClientMessageBody::Shard(shard, request),
+        };
+        self.send_new_request(
+            now,
+            PendingRequest { failure_count: 1, ..PendingRequest::new(now, message) },
+        )
+    }
+
     /// Sends `request` to each server in turn.
     pub fn send_to_any_server(&mut self, now: Instant, request: ServerRequest) -> RequestId {
         self.start_request(now, ClientMessageBody::Server(request), false)
@@ -285,10 +304,12 @@ impl Router {
     ) -> RequestId {
         self.last_number += 1;
         let id = RequestId(self.last_number);
-        let mut request = PendingRequest {
-            prefers_leader,
-            ..PendingRequest::new(now, ClientMessage { id, body })
-        };
+        let request = PendingRequest::new(now, ClientMessage { id, body });
+        self.send_new_request(now, PendingRequest { prefers_leader, ..request })
+    }
+
+    fn send_new_request(&mut self, now: Instant, mut request: PendingRequest) -> RequestId {
+        let id = request.message.id;
         if self.forward_call(now, &mut request).is_none() {
             self.transmit(now, &mut request);
             if request.awaits_announcement() {

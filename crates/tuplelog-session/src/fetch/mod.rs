@@ -99,6 +99,10 @@ impl Fetch {
         matches!(self.target, Target::Chunk(_, chunk) if chunk.owner.get_put().is_none())
     }
 
+    pub fn is_mandatory(&self) -> bool {
+        self.miss_count >= MANDATORY_MISS_COUNT
+    }
+
     /// Only a value that many processes read gains from the bandwidth of the followers. A leader
     /// neither lags nor declines, but a known leader that has missed a payload may be a former one.
     pub fn prefers_leader(&self) -> bool {
@@ -481,10 +485,7 @@ fn start_fetch(context: &mut Context, shard: ShardId, target: Target) {
 }
 
 fn send_fetch(context: &mut Context, shard: ShardId, fetch: Fetch) {
-    let mode = match fetch.miss_count {
-        ..MANDATORY_MISS_COUNT => FetchMode::Declinable,
-        _ => FetchMode::Mandatory,
-    };
+    let mode = if fetch.is_mandatory() { FetchMode::Mandatory } else { FetchMode::Declinable };
     let request = match fetch.target {
         Target::Tuples(ref tuples) => {
             Request::FetchTuples(tuples.iter().map(|(_, tuple)| *tuple).collect(), mode)
