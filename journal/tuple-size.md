@@ -70,6 +70,10 @@ have about as much garbage as live bytes, and the cleaner allowed three quarters
 With 60 s, an idle log took too long to shrink, and a test rightly failed. The allowance keeps its limits of 2 GiB and 1/16 of the capacity, and still vanishes as the disk fills.
 On separate machines, a server then read about 200 MB in the 28 s around the first checkpoints, against 660 MB. Those are two different clusters, with one run each.
 
+The hottest server still read 20 to 27 MB/s just after those checkpoints, when few bytes are live. In a model of that, the limit of twice the live bytes caused a pass at the first wave in two of four cases, also with
+[the pause](checkpoint-waves.md). Without that limit there was none, and the peak of the disk was 1.0 to 1.4 times as high. **That change is not in the code**, because it shifts seed 4000000013 of the simulator into an unrelated failure:
+the only agent is draining again 3 s after the operator has activated it, and the job never ends. The likely cause is a late copy of the `ChangeAgent` that drained it, which nothing recognizes as a repetition.
+
 ## Releases
 
 Each tuple shard sends its releases twice a second. With 170 chunk shards nearly every request names one chunk, and had its own entry, messages and three syncs. A leader that has proposed a chunk within 250 ms now keeps releases for the next.
