@@ -126,6 +126,11 @@ impl Relays {
         Some(relay)
     }
 
+    /// Returns whether the calls to `store` are being forwarded.
+    pub fn is_congested(&self, now: Instant, store: StoreId) -> bool {
+        self.0.get(&store).is_some_and(|server| server.get_relay(now).is_some())
+    }
+
     /// Stops using `store` as a relay until it has answered another call.
     pub fn exclude_relay(&mut self, store: StoreId) {
         if let Some(server) = self.0.get_mut(&store) {

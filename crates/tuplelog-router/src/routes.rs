@@ -105,12 +105,14 @@ impl Routes {
 
     /// Chooses in turn among the replicas of `shard` that lead, are not slow and have no unresolved failure. A route
     /// lists a dead follower until its leader changes, and each attempt at it would cost a call its timeout.
+    /// One that `is_congested` comes last, because its link limits the calls of all processes.
     pub fn choose_responsive_replica(
         &mut self,
         detector: &FailureDetector,
         now: Instant,
         shard: ShardId,
         prefers_leader: bool,
+        is_congested: impl Fn(StoreId) -> bool,
     ) -> Option<StoreId> {
         let route = self.shards.get(&shard)?;
         let is_responsive = |store: &StoreId| {
@@ -121,7 +123,9 @@ impl Routes {
         if prefers_leader && route.leader.is_some_and(|leader| is_responsive(&leader)) {
             return route.leader;
         }
-        let mut responsive = route.replicas.iter().copied().filter(is_responsive);
+        let responsive = route.replicas.iter().copied().filter(is_responsive);
+        let has_alternative = responsive.clone().any(|store| !is_congested(store));
+        let mut responsive = responsive.filter(|store| !has_alternative || !is_congested(*store));
         let index =
             self.replica_rotation.wrapping_add(1).checked_rem(responsive.clone().count())?;
         let replica = responsive.nth(index);

@@ -8,8 +8,8 @@ use tuplelog_protocol::cluster::ShardRoute;
 use tuplelog_protocol::datagram::PathSample;
 use tuplelog_protocol::ids::{ShardId, StoreId, Term};
 use tuplelog_protocol::message::{
-    Channel, ClientMessageBody, ForwardableRequest, ForwardedRequest, Refusal, Request, RequestId,
-    Response, ServerMessage,
+    Channel, ClientMessageBody, FetchMode, ForwardableRequest, ForwardedRequest, Refusal, Request,
+    RequestId, Response, ServerMessage,
 };
 use tuplelog_router::{Endpoint, Forwarder, Router, Transmit};
 
@@ -97,6 +97,24 @@ fn calls_to_a_much_slower_server_go_through_a_fast_one_for_a_while() {
     client.router.cancel(transmit.message.id);
     client.now += Duration::from_secs(30);
     assert_eq!(client.send_put().store, SLOW);
+}
+
+#[test]
+fn fetches_avoid_a_server_whose_calls_are_forwarded_while_another_replica_works() {
+    let list_sources = |client: &mut Client| {
+        let fetch_tuples = |_| {
+            let request = Request::FetchTuples(Vec::new(), FetchMode::Declinable);
+            let id = client.router.send(client.now, ShardId::tuple(0), request);
+            client.router.cancel(id);
+            std::iter::from_fn(|| client.router.poll_transmit()).last().unwrap().store
+        };
+        BTreeSet::from_iter((0..4).map(fetch_tuples))
+    };
+    assert_eq!(list_sources(&mut Client::new(&[5, 5], 5)), [SLOW, FAST].into());
+    let mut client = Client::new(&[100, 100], 5);
+    assert_eq!(list_sources(&mut client), [FAST].into());
+    client.router.handle_disconnect(client.now, FAST, Channel::Bulk);
+    assert_eq!(list_sources(&mut client), [SLOW].into());
 }
 
 #[test]

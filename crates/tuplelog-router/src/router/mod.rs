@@ -362,6 +362,7 @@ impl Router {
                         now,
                         shard,
                         request.prefers_leader,
+                        |store| self.relays.is_congested(now, store),
                     )
                 })
                 .flatten())
