@@ -49,6 +49,7 @@ subject a later one may supersede an earlier one. [The manual](../README.md#docu
 - [One sync for a machine](shared-sync.md)
 - [What a checkpoint and a finish wait for](last-checkpoint.md)
 - [Keeping the last checkpoint of a finished worker](retained-checkpoints.md)
+- [The critical path of one recovery](recovery-path.md)
 
 ## Clients and porting
 
@@ -85,6 +86,8 @@ subject a later one may supersede an earlier one. [The manual](../README.md#docu
 - [A control log of row changes](control-row-changes.md)
 - [No rack has the majority of a shard](rack-majority.md)
 - [A connection from each stream to its shim](shim-connection.md)
+- [One congested server, and the server of the hottest key](congested-servers.md)
+- [What a saturated machine spends beside the calls](idle-wakeups.md)
 
 ## Replication
 
@@ -108,6 +111,7 @@ subject a later one may supersede an earlier one. [The manual](../README.md#docu
 - [Slow disks](slow-disks.md)
 - [Several drives in one server](several-drives.md)
 - [Checkpoint shards, and the path of a chunk](checkpoint-shards.md)
+- [The wave of checkpoints in `put-take`](checkpoint-waves.md)
 
 ## Flow control
 
@@ -136,6 +140,8 @@ subject a later one may supersede an earlier one. [The manual](../README.md#docu
 - [The processor time of a call in a cold process](cold-calls.md)
 - [Cold state, cores and the pipeline on one machine](cold-state.md)
 - [Bag, hot key, lock and ocean](access-patterns.md)
+- [Overlapping the cache misses of a call](prefetch.md)
+- [What the size of a tuple costs](tuple-size.md)
 
 ## Operation
 
@@ -206,3 +212,4 @@ subject a later one may supersede an earlier one. [The manual](../README.md#docu
 - [Past figures: recovery on one machine](figures-recovery.md)
 - [Past figures: separate machines](figures-separate-machines.md)
 - [Past figures: deep servers](figures-depth.md)
+- [The main job at its full rate, with its real tuple sizes](full-rate.md)

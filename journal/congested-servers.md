@@ -1,0 +1,55 @@
+# One congested server, and the server of the hottest key
+
+## The problem
+
+A process makes one call at a time, so the rate of 6,400 is their number over the mean latency. In [the runs at the full rate](full-rate.md), a private build sampled every eighth request with its server.
+Two kinds of server caused most of the waiting.
+
+| Server | Share of the calls | Mean latency | Adds to the mean call |
+|---|---|---|---|
+| One of 60, whose host took 60 to 77% of its processor time for 12 s | 1.3% | 1,540 ms | 19 of 39 ms |
+| That of the hottest key, among 80, in four runs | 11 to 12% | 42 to 91 ms | 5 to 10 of 22 to 35 ms |
+
+## The congested server
+
+Its link queued for 0.5 to 1.2 s, and it retransmitted up to 8,500 segments a second. The cluster fell from 215,000 to 104,000 calls/s. Its load excused it, so it was blamed only after 5.4 s, as unreachable.
+One of its shards then stayed for over 4 s more. A transfer needs one and a half round trips within 600 ms, and a failed one was repeated after 5 s. That is inferred from the code; the test reproduces it from a delay of 800 ms on.
+
+| Option | Judgement |
+|---|---|
+| The followers replace a leader that both reach late, while they reach each other promptly | The fastest, and local. Not built: it adds a judge of liveness, and the planner would hand the shard back. |
+| A server evicts itself when all its probes are late | About 1 s. Not built: under an even overload the servers near the threshold would pass their leaderships around. |
+| End the excuse of load for all servers | It would undo [saturation is not a fault](blame.md#saturation-is-not-a-fault), and still wait 3 s for the confirmation. |
+| **The control leader compares the share of late links, and evicts at most a tenth of the servers at once** | Chosen. Clusters of under 10 servers are unchanged, where one eviction costs more than a queue. |
+
+Each link has one vote, so a lossy agent with many samples has no more weight than another. One pause shows on the links of the agents whose home the server is. Those are under half of all, hence the two thirds.
+The call rate that it needs keeps a burst of large values from costing a leadership. An evicted leader now also steps down once a transfer has failed.
+
+**Its gain was not measured by itself,** because the hosts cause these events at random. It evicted up to two servers in a run, whose shards stepped down 0.2 to 0.9 s later. It is no cure:
+
+- In one run the server had been late for 2 s or more at its eviction, and one upload there took 8 s.
+- In another, three congested servers together added 20 ms to the mean call for 10 s.
+- A server that is only five times slower than the others, at 40 to 90 ms, keeps its shards.
+
+## The hot server
+
+It sent 220 to 240 MB/s through a tunnel that carries little more. About 160 MB/s were its tuple shard: 10,000 puts/s of 4 KB, to two followers and two readers. The rest were chunks, as on every server.
+So a server with three times the mean load now leads no chunk or checkpoint shard, and a client fetches from other replicas while it forwards its calls to that server.
+
+Afterwards it sent 190 to 201 MB/s at 31,000 to 34,000 calls/s, against 219 to 239 MB/s at 28,000 to 30,000. That is 23% less for each call. Both changes were measured together, and on other machines with 6 cores instead of 4, so the gain in latency is unknown.
+
+These were tried, in one run each of 10 s. Runs with equal settings differed by up to 30%, so only the first is a result.
+
+| Variant | Thousand calls/s | Latency at the hot server, ms |
+|---|---|---|
+| 4 cores: chunks from 128 KiB | 224 | 136 |
+| The default of 32 KiB | 270, 200 | 50, 42 |
+| 16 KiB; 8 KiB | 258; 250 | 35; 31 |
+| A lower priority for the threads of chunks | 258 | 91 |
+| 16 uncommitted entries instead of 4 | 262 | 65 |
+| 6 cores and both changes: the defaults | 275 | 39 |
+| Forwarding from 80 calls in flight instead of 24 | 298, 279 | 47, 45 |
+| From 250 | 287 | 44 |
+| From 80, and no rounds | 295 | 33 |
+
+A forwarded call takes 8 to 12 ms longer, and 30% of all calls are forwarded. I expected a gain from forwarding fewer. With 250 it was 15%, and the second and third hottest servers became slower by as much. So the defaults stay.
