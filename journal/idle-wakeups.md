@@ -39,7 +39,7 @@ So it came with 0.2.0 to 0.4.0, and 0.3.0 was not run. Release 0.2.0 added shims
 
 ## Changes
 
-**The target, a p99 and a longest call like those of 0.1.0, is missed.** Three alternated runs of release builds follow. The first is the first after the build, when the host withheld 4% of the cores and the job took 35 s to start.
+**The target, a p99 and a longest call like those of 0.1.0, is missed.** Three alternated runs of release builds follow. In the first run, the host withheld 4% of the cores and the job took 35 s to start.
 
 | | Before | After |
 |---|---|---|
@@ -58,7 +58,7 @@ The changes were in one build, so each is judged by the thread that it affects.
 |---|---|---|
 | A flush without output starts no thread in the shim, where it started two. A worker with one stream keeps its connection for flushes. | the row of the shims above | |
 | The main thread of an agent waits on a `timerfd`. Wakeups a second; ms a second | 27, 24, 20; 2.8, 2.1, 1.8 | 17, 15, 15; 1.8, 1.6, 1.5 |
-| The store has a runtime without threads and a `timerfd`, and local sockets have no write interest. Its wakeups for each of the sync thread, which counts checkpoints | 3.4, 3.2, 3.1 | 1.9, 1.7, 1.7 |
+| The store has a runtime without threads and a `timerfd`, and local sockets have no write interest. Wakeups a second of the store; of the sync thread, which rise with the checkpoints | 8.2, 8.1, 8.0; 2.4, 2.5, 2.6 | 7.3, 9.9, 12.6; 3.9, 5.7, 7.4 |
 | The benchmark fills its histograms in batches. **This changes only the measurement.** Page faults of the median worker a second | 0.4, 3.2, 4.9 | 0, 0, 0 |
 | The channel of the benchmark syncs no output at its `finish`, as in 0.1.0. **This changes only the measurement.** | not measured by itself | |
 
@@ -76,10 +76,25 @@ Each row is one run after those changes. The last two are from another host.
 
 - **The cores first have idle time at 60,000 calls/s.** The estimate that removing 2 cores of supervision would be enough was wrong, because every saving goes into timers and checkpoints. Agents then use 3.3 cores, and a call of a
   worker costs 228 µs with its share of the checkpoints, against 175 in 0.1.0.
-- A checkpoint of 64 KiB costs the two agents about 1.2 ms, in 11 wakeups and the transfer. Its cost in the worker was not isolated. Fewer checkpoints alone did not meet the target.
+- A checkpoint of 64 KiB costs the two agents about 1.2 ms, if each worker saves one in 4 s. Its cost in the worker was not isolated. Fewer checkpoints alone did not meet the target.
 - Five heartbeats a second, their replies, the probe and the report cost an agent 1.5 ms a second, which is 1.2 cores for 800. A cold wakeup takes 100 µs, and each of them serves the detection of failures.
-- The seven `sigaction` calls of a scan take about 0.5 cores. They stay, because a rarer scan would find a handler later that bypasses the exports.
+- The seven `sigaction` calls of a scan take 0.3 to 0.5 cores. They stay, because a rarer scan would find a handler later that bypasses the exports.
 - Without autogroups, agents lose their priority and their shims take over: one run had a p99 of 30 s and calls of 10 s.
 - Huge pages for the code were not tried. The executable of the benchmark's workers would gain, and no program of a user.
 
 On a machine with a core for each worker, an agent with 8 workers uses 0.4% of one core.
+
+## Standbys
+
+[Performance](../docs/reference/performance.md#recovery-on-one-machine) had a recovery with `--standby` that was 0.2 to 1.5 s slower than in 0.8.0. **That did not repeat,** so there was nothing to bisect. These are the
+seconds until the last worker had caught up, with release builds and `--seconds 22` or 24. Each row is one host. The figures of 0.8.0 include 0.3 to 0.7 s for a second open.
+
+| 0.8.0 | 0.9.0 | 0.11.0 | With these changes and those to recovery |
+|---|---|---|---|
+| 6.2 | | 4.0 | |
+| 6.5 | 4.0 | | |
+| | | 5.7 (first), 3.6 | 3.6, 3.4 |
+| | | | 6.8 (first) |
+
+In the first run on a fresh machine, the job took 35 to 47 s to start instead of 12, in four of four such runs after 0.1.0, and its recovery with standbys was 2 to 3 s slower. The likely cause is that the host provides memory at its
+first use. Discard that run.
