@@ -25,9 +25,10 @@ One of its shards then stayed for over 4 s more. A transfer needs one and a half
 Each link has one vote, so a lossy agent with many samples has no more weight than another. One pause shows on the links of the agents whose home the server is. Those are under half of all, hence the two thirds.
 The call rate that it needs keeps a burst of large values from costing a leadership. An evicted leader now also steps down once a transfer has failed.
 
-**Its gain was not measured by itself,** because the hosts cause these events at random. It evicted up to two servers in a run, whose shards stepped down 0.2 to 0.9 s later. It is no cure:
+**Its gain was not measured by itself,** because the hosts cause these events at random. It evicted up to three servers in a run, whose shards stepped down 0.2 to 0.9 s later. It is no cure:
 
-- In one run the server had been late for 2 s or more at its eviction, and one upload there took 8 s.
+- In one run, calls took up to 8 s around the eviction. They were probably uploads, whose mean at that server was 2.6 s.
+- A step-down [left a hot shard without a leader](bugs/queued-entries-delay-election.md) for 3 s, until that was fixed too.
 - In another, three congested servers together added 20 ms to the mean call for 10 s.
 - A server that is only five times slower than the others, at 40 to 90 ms, keeps its shards.
 
@@ -36,7 +37,7 @@ The call rate that it needs keeps a burst of large values from costing a leaders
 It sent 220 to 240 MB/s through a tunnel that carries little more. About 160 MB/s were its tuple shard: 10,000 puts/s of 4 KB, to two followers and two readers. The rest were chunks, as on every server.
 So a server with three times the mean load now leads no chunk or checkpoint shard, and a client fetches from other replicas while it forwards its calls to that server.
 
-Afterwards it sent 190 to 201 MB/s at 31,000 to 34,000 calls/s, against 219 to 239 MB/s at 28,000 to 30,000. That is 23% less for each call. Both changes were measured together, and on other machines with 6 cores instead of 4, so the gain in latency is unknown.
+Afterwards it sent 190 to 201 MB/s at 31,000 to 34,000 calls/s, against 219 to 239 MB/s at 28,000 to 30,000. That is 23% less for each call. In a fifth run it still led one chunk shard, and sent 225 MB/s at 34,000. Both changes were measured together, and on other machines with 6 cores instead of 4, so the gain in latency is unknown.
 
 These were tried, in one run each of 10 s. Runs with equal settings differed by up to 30%, so only the first is a result.
 

@@ -225,6 +225,11 @@ impl RaftNode {
         self.0.transfer_leader(successor.0);
     }
 
+    /// Makes `voter` start a new term at once, whatever entries it lacks.
+    pub fn request_campaign(&mut self, voter: ReplicaId) {
+        self.0.raft.send_timeout_now(voter.0);
+    }
+
     pub fn is_transferring_leadership(&self) -> bool {
         self.0.raft.lead_transferee.is_some()
     }

@@ -81,6 +81,10 @@ impl<M: StateMachine, T> Replica<M, T> {
         }
         if context.resources.eviction.is_some() && self.detect_slow_transfer(tick) {
             tracing::warn!(shard = %self.address.shard, "stepping down: the server is evicted, and too slow for a transfer");
+            // In this term, each entry that is still in transit would restart the election timeout.
+            if let Some(voter) = self.find_best_voter(tick, |health| health != Health::Silent) {
+                self.node.request_campaign(voter);
+            }
             return self.resign_leadership(context);
         }
         let (Some(leadership), Some(placement)) = (&self.leadership, &self.placement) else {
@@ -160,12 +164,15 @@ impl<M: StateMachine, T> Replica<M, T> {
         is_stable.then_some(preferred.replica)
     }
 
-    /// Returns the current voter with the longest log, other than this replica. An evicted one is
-    /// the last resort.
     fn find_best_successor(&self, tick: u64) -> Option<ReplicaId> {
+        self.find_best_voter(tick, |health| health == Health::Current)
+    }
+
+    /// Returns the voter with the longest log whose health `is_accepted`, other than this replica. An evicted one is
+    /// the last resort.
+    fn find_best_voter(&self, tick: u64, is_accepted: fn(Health) -> bool) -> Option<ReplicaId> {
         let voters = self.membership.voters.iter().filter(|voter| {
-            voter.replica != self.address.replica
-                && self.get_health(**voter, tick) == Health::Current
+            voter.replica != self.address.replica && is_accepted(self.get_health(**voter, tick))
         });
         let get_matched_index =
             |id: &ReplicaId| self.node.get_progress(*id).map(|own| own.matched_index);

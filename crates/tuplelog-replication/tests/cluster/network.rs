@@ -59,6 +59,8 @@ pub struct Network {
     bulk_idle_time_ms: u64,
     /// The receivers whose link has a limited rate. It loses nothing.
     pub capped_links: BTreeMap<usize, CappedLink>,
+    /// The senders whose messages bypass `capped_links`, so that only the others seem to have a slow uplink.
+    pub uncapped_senders: BTreeSet<usize>,
     /// The senders and the lanes on which all their messages are lost.
     pub blocked_lanes: BTreeSet<(usize, Lane)>,
     /// The receivers whose messages take longer, each with that delay.

@@ -205,6 +205,23 @@ fn evicted_leader_behind_a_queue_is_replaced_within_2_seconds() {
     }
 }
 
+#[test]
+fn queued_entries_of_a_leader_that_has_stepped_down_delay_no_election() {
+    for (first_rate, second_rate) in [(100, 100), (100, 300), (300, 100), (50, 400)] {
+        let mut simulation = start_shards(3, &[&[0, 1, 2]], false);
+        // An entry arrives well within each election timeout.
+        MAX_PAYLOAD_BYTES.set(20_000);
+        for (node, rate) in [(1, first_rate), (2, second_rate)] {
+            simulation.network.capped_links.entry(node).or_default().bytes_per_ms = rate;
+        }
+        simulation.network.uncapped_senders = [1, 2].into();
+        propose_puts(&mut simulation, 0, 300);
+        simulation.get_host(0).set_eviction(Some(EvictionCause::Slow));
+        simulation.run_until(2_000, |this| this.find_leader(0) != Some(0));
+        simulation.run_until(300, |this| matches!(this.find_leader(0), Some(1 | 2)));
+    }
+}
+
 fn is_saturated(simulation: &Simulation, node: usize) -> bool {
     simulation.nodes[node].host.as_ref().unwrap().is_saturated()
 }

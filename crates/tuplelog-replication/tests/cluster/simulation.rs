@@ -397,7 +397,9 @@ impl Simulation {
                 {
                     continue;
                 }
-                if let Some(link) = self.network.capped_links.get_mut(&receiver) {
+                if let Some(link) = self.network.capped_links.get_mut(&receiver)
+                    && !self.network.uncapped_senders.contains(&index)
+                {
                     link.queue_message(index, message.get_lane(), codec::encode(&message));
                     continue;
                 }
