@@ -29,7 +29,9 @@ use tuplelog_protocol::health::{EvictionCause, LinkReport, Reporter};
 use tuplelog_protocol::heartbeat::{Heartbeat, HeartbeatKind, HomeStatus, ServerList};
 use tuplelog_protocol::ids::{PlacementVersion, ShardId, ShardKind, StoreId};
 use tuplelog_protocol::limits::MAX_NAME_BYTES;
-use tuplelog_protocol::message::{Channel, RequestId, Response, ServerMessage, ServerRequest};
+use tuplelog_protocol::message::{
+    Channel, Refusal, RequestId, Response, ServerMessage, ServerRequest,
+};
 use tuplelog_protocol::timing::SERVERS;
 use tuplelog_protocol::verification::{LossDeclaration, LossScope, VerificationReport};
 use tuplelog_protocol::version::OLDEST_WIRE_VERSION;
@@ -133,6 +135,8 @@ pub struct Coordinator {
     cluster_reservation: (Reservation, bool),
     handover_steps: HandoverSteps,
     pending_heartbeat: Option<RequestId>,
+    /// Its contents, if it has a variant that the active version of the control leader may lack.
+    fallback_heartbeat: Option<ServerHeartbeat>,
     /// The heartbeat that has asked for a [`DirectoryUpdate`], until it or a later one is answered.
     update_request: Option<RequestId>,
     is_update_lost: bool,
@@ -183,6 +187,7 @@ impl Coordinator {
             cluster_reservation: Default::default(),
             handover_steps: HandoverSteps::new(),
             pending_heartbeat: None,
+            fallback_heartbeat: None,
             update_request: None,
             is_update_lost: false,
             last_heartbeat_at: None,
@@ -502,8 +507,10 @@ impl Coordinator {
             pressure: self.get_pressure(),
         };
         let has_drives = drives.capacities.len() > 1 && self.active_version >= DRIVE_REPORT_VERSION;
+        let has_ages = !renewal_ages.is_empty() && self.active_version >= RENEWAL_AGE_VERSION;
+        self.fallback_heartbeat = (has_drives || has_ages).then(|| heartbeat.clone());
         let request = match has_drives.then_some(drives) {
-            drives if !renewal_ages.is_empty() && self.active_version >= RENEWAL_AGE_VERSION => {
+            drives if has_ages => {
                 ControlRequest::ServerHeartbeatWithAges(Box::new((heartbeat, drives, renewal_ages)))
             }
             Some(drives) => {
@@ -593,6 +600,15 @@ impl Coordinator {
 
     fn handle_completion(&mut self, now: Instant, Completion { id, result }: Completion) {
         let is_heartbeat = self.pending_heartbeat.take_if(|pending| *pending == id).is_some();
+        // `upgrade finish` may have reached this server, and not the control leader.
+        if is_heartbeat
+            && matches!(result, Err(Refusal::Unsupported))
+            && let Some(heartbeat) = self.fallback_heartbeat.take()
+        {
+            let request = ControlRequest::ServerHeartbeat(heartbeat);
+            self.pending_heartbeat = Some(self.router.send(now, ShardId::CONTROL, request.into()));
+            return;
+        }
         let response = result
             .inspect_err(|refusal| {
                 tracing::warn!("a shard refused a request of this server: {refusal}")
@@ -828,6 +844,25 @@ mod tests {
                 coordinator.handle_request(now, ServerRequest::RenewLease(holder, None, None));
             assert_eq!([status.is_forwarding, renewal != Some(Response::Done)], [expected; 2]);
         }
+    }
+
+    #[test]
+    fn heartbeat_that_the_control_leader_does_not_support_is_repeated_as_a_plain_one() {
+        let now = Instant::now();
+        let mut coordinator = start_coordinator(now, 3);
+        coordinator.active_version = RENEWAL_AGE_VERSION;
+        let holder = LeaseHolder::Process(Default::default(), Default::default());
+        coordinator.handle_request(now, ServerRequest::RenewLease(holder, None, None));
+        assert_eq!(poll_heartbeat(&mut coordinator, now), None);
+
+        let (id, result) = (coordinator.pending_heartbeat.unwrap(), Err(Refusal::Unsupported));
+        let refusal = ServerMessage::Reply { id, reservation: Default::default(), result };
+        coordinator.handle_message(now, LEADER, refusal);
+
+        let (id, heartbeat) = poll_heartbeat(&mut coordinator, now).unwrap();
+        assert_eq!(heartbeat.renewals, [(holder, None)]);
+        answer_heartbeat(&mut coordinator, now, (id, heartbeat), 1);
+        assert_eq!(coordinator.map.version, MapVersion(1));
     }
 
     #[test]
