@@ -38,3 +38,15 @@ for a socket in another network namespace, only the length counts, as before.
 **Cost.** One netlink request for each TCP socket at each scan, only after the script has exited. A monitor that keeps a full queue to a slow reader now fails its worker after 10 minutes, like one with a fast reader.
 
 **Test.** `test_slow_background_upload_is_not_killed`.
+
+## Half-closed connections
+
+**Found by** a tester of that fix. An upload was killed after 2 s, and the job exited with 0, if either end had called `shutdown`, as `nc -N` does.
+
+**Cause.** Only a socket in the state ESTABLISHED counted, but one in CLOSE_WAIT, FIN_WAIT1, CLOSING or LAST_ACK still sends its queue.
+
+**Fix.** Every socket but a listener counts. The limit of 20 s for a stalled queue applies to all of them.
+
+**What remains.** A sender whose queue is under 16 KiB, and which waits for a reply, sleeps like a monitor.
+
+**Test.** `test_background_upload_on_a_half_closed_socket_is_not_killed`.

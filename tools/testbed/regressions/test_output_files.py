@@ -218,6 +218,25 @@ def test_slow_background_upload_is_not_killed(space: Space) -> None:
     assert read_file(space, "archive") == "result\n"
 
 
+@pytest.mark.parametrize("closing_socket", ["sender", "receiver"])
+def test_background_upload_on_a_half_closed_socket_is_not_killed(
+    space: Space, closing_socket: str
+) -> None:
+    """The sender is in FIN_WAIT1 or CLOSE_WAIT for longer than a monitor may sleep."""
+    program = f"""if True:
+        import socket, time
+        listener = socket.create_server(('127.0.0.1', 0))
+        sender = socket.create_connection(listener.getsockname())
+        receiver = listener.accept()[0]
+        sender.send(bytes(1 << 26), socket.MSG_DONTWAIT)
+        {closing_socket}.shutdown(socket.SHUT_WR)
+        time.sleep(5)
+    """
+    script = f'({sys.executable} -c "{program}" && echo result > "$home/archive") &'
+    run_script(space, f"--max-failures 1 {IN_SCRATCH}", script)
+    assert read_file(space, "archive") == "result\n"
+
+
 @pytest.mark.parametrize("monitor", ["sleep 1000", "while sleep 0.5; do ps -e > processes; done"])
 def test_script_that_leaves_a_monitor_in_the_background_finishes(
     space: Space, monitor: str

@@ -112,7 +112,8 @@ fn has_unsent_data(process: &Process, send_queues: &mut SendQueues) -> bool {
     }
     let mut has_unsent_data = false;
     for socket in [process.tcp(), process.tcp6()].into_iter().flatten().flatten() {
-        if socket.state == TcpState::Established && inodes.contains(&socket.inode) {
+        // A connection still drains its send queue after a `shutdown` of either end.
+        if socket.state != TcpState::Listen && inodes.contains(&socket.inode) {
             let length = socket.tx_queue;
             let is_short = u64::from(length) < MIN_TRANSFER_BYTES;
             let acknowledged_bytes =
