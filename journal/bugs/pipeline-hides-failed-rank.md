@@ -20,3 +20,16 @@
 **Cost.** Two small reads in `/proc` for each ancestor at a `finish`, unless the program is the command. `mpiexec model || true` no longer hides a failed rank; a wrapper around each rank still can.
 
 **Tests.** `tools/testbed/regressions/test_launchers.py`, with MPICH only. `test_pipeline_hides_no_failure_of_a_rank_of_a_gang` is expected to fail.
+
+## A launcher that the script does not reap
+
+**Found by** a tester of that fix. With `exec tee log < <(mpiexec ...)`, or `Popen(...).stdout.read()` without `wait`, a job with a failed rank exited with 0.
+
+**Cause.** A pidfd has a status only once its process is reaped, and a missing status counted as success.
+
+**Fix.** The status of a zombie comes from `/proc`. If the command exits with 0 before the launcher, the shim waits up to 20 s for that, in its usual event loop, and then fails the worker.
+Failing at once would refuse a right script, since a launcher closes its output before it exits. A launcher outside the worker, such as that of the agent, is not awaited.
+
+**Cost.** A script that relied on the end of the worker to kill the other ranks of a finished program now fails. By the manual it did so already, and its trace is that of a rank that is killed before its output.
+
+**Tests.** `test_status_of_an_unreaped_launcher_counts` and `test_worker_does_not_finish_by_killing_a_rank`.

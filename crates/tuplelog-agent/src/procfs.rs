@@ -25,6 +25,8 @@ pub struct ProcessStat {
     pub session: RawPid,
     /// Whether it is a zombie. The main thread can be one while other threads still hold its files.
     pub has_exited: bool,
+    /// The wait status of a zombie. It is 0 for a reader that may not trace the process.
+    pub wait_status: Option<i32>,
     /// Whether a signal or a debugger has stopped it.
     pub is_stopped: bool,
     /// Whether its main thread runs, or waits for a processor.
@@ -43,6 +45,7 @@ impl ProcessStat {
             parent: stat.ppid,
             session: stat.session,
             has_exited: matches!(stat.state, 'Z' | 'X') && stat.num_threads <= 1,
+            wait_status: stat.exit_code,
             is_stopped: matches!(stat.state, 'T' | 't'),
             is_runnable: stat.state == 'R',
             has_completed_exec: stat.startcode != 0
@@ -68,6 +71,11 @@ pub fn has_stopped_descendant(pid: RawPid) -> bool {
         matches!(ProcessStat::read(child as RawPid), Ok(Some(process)) if process.is_stopped)
             || has_stopped_descendant(child as RawPid)
     })
+}
+
+pub fn iterate_ancestors(pid: &RawPid) -> impl Iterator<Item = RawPid> + use<> {
+    let read_parent = |&pid: &RawPid| Some(ProcessStat::read(pid).ok()??.parent);
+    std::iter::successors(read_parent(pid), read_parent)
 }
 
 pub fn list_processes() -> Vec<ProcessStat> {

@@ -9,6 +9,14 @@ import pytest
 from testbed.space import Space
 
 KERNEL_VERSION = tuple(map(int, re.findall(r"\d+", platform.release())[:2]))
+LAUNCH = 'mpiexec -n 2 "$0" -c "$1"'
+WAIT_FOR_OPENER = "until [ -L opener ] && [ ! -e opener ]; do sleep 0.05; done"
+# No script reaps its launcher. In the last, a parent that never does so outlives the command.
+DETACHING_SCRIPTS = {
+    "exiting": f"exec cat < <(exec {LAUNCH})",
+    "running": f"{LAUNCH} & {WAIT_FOR_OPENER}",
+    "zombie": f"({LAUNCH} & exec sleep 600) & {WAIT_FOR_OPENER}",
+}
 
 
 def create_program(statement: str) -> str:
@@ -49,3 +57,24 @@ def test_other_failures_of_a_script_do_not_count(space: Space, script: str, stat
     command = ["bash", "-c", script, sys.executable, create_program(statement)]
     result = space.run_job("--max-failures=1", "--", *command)
     assert result.returncode == 0, result.stderr
+
+
+@pytest.mark.skipif(KERNEL_VERSION < (6, 15), reason="a pidfd has no exit status")
+@pytest.mark.parametrize("script_name", DETACHING_SCRIPTS)
+@pytest.mark.parametrize("exit_code", [0, 1])
+def test_status_of_an_unreaped_launcher_counts(
+    space: Space, script_name: str, exit_code: int
+) -> None:
+    program = create_program(f"time.sleep(1); sys.exit({exit_code})")
+    command = ["bash", "-c", DETACHING_SCRIPTS[script_name], sys.executable, program]
+    result = space.run_job("--max-failures=1", "--", *command)
+    assert (result.returncode != 0) == bool(exit_code), result.stderr
+    assert ("its MPI launcher failed" in result.stderr) == bool(exit_code)
+
+
+def test_worker_does_not_finish_by_killing_a_rank(space: Space) -> None:
+    program = create_program("time.sleep(600)")
+    command = ["bash", "-c", DETACHING_SCRIPTS["running"], sys.executable, program]
+    result = space.run_job("--max-failures=1", "--", *command)
+    assert result.returncode != 0
+    assert "its MPI launcher was still running" in result.stderr

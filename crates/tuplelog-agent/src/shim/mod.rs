@@ -255,6 +255,8 @@ fn wait_for_worker(
     metadata: &mut WorkerMetadata,
 ) -> ExitCause {
     let (mut due_signal, mut kill_at) = (None, None::<Instant>);
+    // Set if the command has exited with 0 before a launcher, whose status is part of the result.
+    let mut launcher_deadline = None::<Instant>;
     let cause = loop {
         if server.is_active() {
             events.release_output(metadata);
@@ -267,6 +269,13 @@ fn wait_for_worker(
         } else if let Some(IncarnationEnd::Failed(_)) = server.get_incarnation_end() {
             kill_at.get_or_insert_with(|| Instant::now() + SUPERVISION.exit_timeout);
         }
+        if let Some(deadline) = launcher_deadline {
+            match server.programs.find_running_launcher().filter(|_| kill_at.is_none()) {
+                None => break Some(ExitCause::Code(0)),
+                Some(cause) if Instant::now() >= deadline => break Some(cause),
+                Some(_) => {}
+            }
+        }
         match due_signal.take_if(|_| !server.is_fence_spreading()) {
             Some(StopSignal::Kill) => worker.send_signal(Signal::KILL),
             Some(StopSignal::Terminate) => {
@@ -276,9 +285,10 @@ fn wait_for_worker(
         }
         priority.handle_timeout(worker.0.pid);
         let monitor_retry_at = monitor.get_retry_time();
-        let timeout =
-            ([kill_at, priority.poll_timeout(), monitor_retry_at].into_iter().flatten().min())
-                .map_or(Duration::MAX, |time| time.saturating_duration_since(Instant::now()));
+        let launcher_check_at = launcher_deadline.map(|_| Instant::now() + POLLING.local_interval);
+        let deadlines = [kill_at, priority.poll_timeout(), monitor_retry_at, launcher_check_at];
+        let timeout = (deadlines.into_iter().flatten().min())
+            .map_or(Duration::MAX, |time| time.saturating_duration_since(Instant::now()));
         // A spare or a standby has no lease to keep. One that only a dead agent could activate must lose its assignment.
         let is_monitoring = server.is_active() && monitor_retry_at.is_none();
         let monitor_descriptor = is_monitoring.then(|| (*monitor).as_fd());
@@ -359,9 +369,15 @@ fn wait_for_worker(
                     )));
                 }
             },
+            Some(Event::Exited(ExitCause::Code(0)))
+                if server.programs.find_running_launcher().is_some() =>
+            {
+                launcher_deadline = Some(Instant::now() + SUPERVISION.cleanup_timeout);
+            }
             Some(Event::Exited(cause)) => break Some(cause),
             Some(Event::Orphaned) => monitor.handle_agent_exit(),
             Some(Event::Monitor) => monitor.handle_event(metadata),
+            Some(Event::Drained) if launcher_deadline.is_some() => {}
             // An ancestor that was stuck on a file system has reaped the suspended program.
             Some(Event::Drained) => break Some(ExitCause::Unknown),
         }

@@ -5,9 +5,10 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use rustix::process::RawPid;
 use tuplelog_protocol::job::ExitCause;
+use tuplelog_protocol::timing::SUPERVISION;
 
 use super::launcher::Launcher;
-use crate::procfs::{ProcessStat, has_other_variable};
+use crate::procfs::{has_other_variable, iterate_ancestors};
 
 /// MPICH sets the first for each rank, and Open MPI the second.
 const RANK_VARIABLES: [&str; 2] = ["PMI_RANK", "PMIX_RANK"];
@@ -97,6 +98,17 @@ impl ProgramMonitor {
             .or_else(|| self.find_failed_launcher())
     }
 
+    /// Returns the failure to report if the end of the worker kills a launcher.
+    pub fn find_running_launcher(&self) -> Option<ExitCause> {
+        let &(_, stream_index) =
+            self.launchers.values().find(|(launcher, _)| launcher.is_running_in_worker())?;
+        let reason = format!(
+            "its MPI launcher was still running {:?} after the command exited; the command must wait for it",
+            SUPERVISION.cleanup_timeout
+        );
+        Some(ExitCause::StreamFailed { stream_index, reason })
+    }
+
     fn find_failed_launcher(&self) -> Option<ExitCause> {
         self.launchers.values().find_map(|&(ref launcher, stream_index)| {
             let status = launcher.read_exit_status().filter(|status| !status.success())?;
@@ -128,11 +140,6 @@ impl ProgramMonitor {
     pub fn may_be_end_of_pool(&self, pid: RawPid, signal: i32) -> bool {
         signal == libc::SIGTERM && self.stream_count > 1 && pid != self.worker_pid
     }
-}
-
-fn iterate_ancestors(pid: &RawPid) -> impl Iterator<Item = RawPid> + use<> {
-    let read_parent = |&pid: &RawPid| Some(ProcessStat::read(pid).ok()??.parent);
-    std::iter::successors(read_parent(pid), read_parent)
 }
 
 #[cfg(test)]

@@ -88,7 +88,7 @@ define_timing! {
         /// the child of a killed agent, which holds its lock until `exec`.
         exit_timeout = 2 * SECOND;
         /// How long the exit report waits for descendants and output that are stuck on a file
-        /// system.
+        /// system, and for an MPI launcher that outlives the command.
         cleanup_timeout = 20 * SECOND;
         /// How long the output of a worker may be unwritable, or its filter may work after its exit.
         output_timeout = 5 * MINUTE;
