@@ -13,9 +13,30 @@ The first version remembered the exception at the open instead, whose traceback 
 
 **Rejected.** A `finish` that only warns would return without a durable last checkpoint. A refusal only if no caller catches the exception would spare the program below, but also each that logs its errors in `main`.
 
-**What remains.** The callback of an `ExitStack` and an `__exit__` method may suppress the exception, so their `finish` is accepted. So is one in a handler within the `finally` block. Only Python 3.11 was run.
+**What remains.** The callback of an `ExitStack` and an `__exit__` method may suppress the exception, so their `finish` is accepted. So is one in a handler within the `finally` block.
 
 **Cost.** A program whose caller catches the exception, such as a timeout that passes through `finally: process.finish()`, now gets `ConfigurationError` instead. The manual has always required a `finish` only on success.
 The client imports `dis`.
 
-**Tests.** `tools/testbed/regressions/test_unwinding.py`, with 5 failures and 13 right programs.
+**Tests.** `tools/testbed/regressions/test_unwinding.py`, with 9 failures and 16 right programs.
+
+## The wrong frame
+
+**Found by** a tester of that fix. A right `finish` in an `except` block was refused while another task, which had awaited the same future, was in its `finally` block.
+A wrong one was accepted after a callee had caught the same exception again. A handle that was opened in an `except` block within the `finally` block was refused.
+
+**Cause.** The frame came from `__traceback__`, which names the last frame that has caught that object, in any task or thread. The open looked only at the innermost handler.
+
+**Fix.** The frame is the innermost one on the calling stack that is in a handler, by its exception table. The open looks at every handler on the stack.
+
+**What remains.** The tester also showed five accepted failures that the manual denied. Each has the bytecode or the exception of a right program, so the manual now lists them.
+
+| Accepted failure | The right program |
+|---|---|
+| The `finally` block ends with `raise SystemExit(1)`. | An `except` block that finishes and raises. Neither reaches `RERAISE`. |
+| It has a `return` that is not taken. | The `return` is taken, after the `finish`. |
+| It awaits `to_thread(process.finish)`. | Another task finishes in that thread, which has no exception. |
+| Its task is cancelled because another has failed. | A server is cancelled at its regular end. |
+| The consumer of its generator raises. | The consumer leaves its loop. Both cause `GeneratorExit`. |
+
+**Tests.** Seven more programs in `test_unwinding.py`, four of which failed before. `test_cleanup_after_a_failure_finishes_no_external_process` is expected to fail.

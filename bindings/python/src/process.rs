@@ -78,7 +78,7 @@ pub fn open(
         options = options.deadline(convert_seconds("deadline", deadline)?);
     }
     let earlier_interrupt = find_interrupt(py)?.unbind();
-    let checks_unwinding = !options.is_worker_stream() && !read_only && !is_unwinding(py)?;
+    let checks_unwinding = !options.is_worker_stream() && !read_only && !is_within_cleanup(py)?;
     let process = run_blocking(py, || options.open())?;
     if process.stream_count() > 1 && !read_only {
         get_module(py, "tuplelog._shutdown")
@@ -114,6 +114,10 @@ fn find_interrupt(py: Python<'_>) -> PyResult<Object<'_>> {
 
 fn is_unwinding(py: Python<'_>) -> PyResult<bool> {
     get_module(py, "tuplelog._unwinding").call_method0("is_unwinding")?.is_truthy()
+}
+
+fn is_within_cleanup(py: Python<'_>) -> PyResult<bool> {
+    get_module(py, "tuplelog._unwinding").call_method0("is_within_cleanup")?.is_truthy()
 }
 
 enum Handle {
@@ -875,7 +879,7 @@ impl Process {
 
     /// Declare the work of this stream complete. A worker is finished once all its streams are, and
     /// it exits with 0. It fails in a signal handler, and while the exception of one is handled.
-    /// In an external process, it also fails in a `finally` block that a failure has entered.
+    /// In an external process, it also fails in a `finally` block of this thread that must re-raise an error.
     fn finish(&self, py: Python<'_>) -> PyResult<()> {
         if !matches!(*self.lock_handle(py)?, Handle::Finished) {
             if let Err(cause) = flush_output(py)? {

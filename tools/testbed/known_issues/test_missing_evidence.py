@@ -4,14 +4,68 @@ import contextlib
 import shutil
 import sys
 
+import pytest
+
 from testbed.cluster import Cluster
 from testbed.processes import kill_processes
 from testbed.regressions.scripts import IN_PLACE, create_arguments, read_file, write_file
 from testbed.regressions.test_backups import damage_tail, put_tuples
 from testbed.regressions.test_launchers import create_program
 from testbed.regressions.test_restart_state import export_state
+from testbed.regressions.test_unwinding import is_finished, run_program
 from testbed.space import Space
 from testbed.waiting import poll_until, wait_until
+
+UNRECOGNIZED_FAILURES = {
+    "raise": """
+        try: 1 / 0
+        finally:
+            process.finish()
+            raise SystemExit(1)
+    """,
+    "conditional-return": """
+        def run_model(is_quiet):
+            try: 1 / 0
+            finally:
+                process.finish()
+                if is_quiet: return
+        run_model(False)
+    """,
+    "other-thread": """
+        async def run_model():
+            try: 1 / 0
+            finally: await asyncio.to_thread(process.finish)
+        asyncio.run(run_model())
+    """,
+    "cancelled-task": """
+        async def serve_requests():
+            try: await asyncio.sleep(600)
+            finally: process.finish()
+        async def run_model():
+            await asyncio.gather(serve_requests(), asyncio.to_thread(lambda: 1 / 0))
+        asyncio.run(run_model())
+    """,
+    "closed-generator": """
+        def generate_days():
+            try: yield 1
+            finally: process.finish()
+        for day in generate_days(): 1 / 0
+    """,
+    "exit-stack": """
+        with contextlib.ExitStack() as stack:
+            stack.callback(process.finish)
+            1 / 0
+    """,
+}
+
+
+@pytest.mark.parametrize("name", UNRECOGNIZED_FAILURES)
+def test_cleanup_after_a_failure_finishes_no_external_process(
+    space: Space, is_control: bool, name: str
+) -> None:
+    body = UNRECOGNIZED_FAILURES[name]
+    run_program(space, name, body.replace("finish", "close") if is_control else body)
+    assert not is_finished(space, name)
 
 
 def test_pipeline_hides_no_failure_of_a_rank_of_a_gang(cluster: Cluster, is_control: bool) -> None:

@@ -44,6 +44,42 @@ FAILURES = {
             finally: process.finish()
         asyncio.run(run_model())
     """,
+    "exception-caught-again": """
+        def report_error(error):
+            with contextlib.suppress(EOFError): raise error
+        try: raise EOFError
+        finally:
+            report_error(sys.exception())
+            process.finish()
+    """,
+    "shared-future": """
+        async def run_model(future):
+            try: await future
+            finally:
+                await asyncio.gather(ignore_error(future))
+                finish_process()
+        async def ignore_error(future):
+            with contextlib.suppress(EOFError): await future
+        async def run_tasks():
+            (future := asyncio.Future()).set_exception(EOFError())
+            await run_model(future)
+        asyncio.run(run_tasks())
+    """,
+    "try-block-of-callee": """
+        def finish_quietly():
+            try:
+                with contextlib.nullcontext(): process.finish()
+            except KeyError as error: pass
+        try: 1 / 0
+        finally: finish_quietly()
+    """,
+    "open-in-except-block": """
+        process.close()
+        try: {}[0]
+        except KeyError: process = open_process()
+        try: 1 / 0
+        finally: process.finish()
+    """,
 }
 SUCCESSES = {
     "no-exception": """
@@ -119,6 +155,37 @@ SUCCESSES = {
             finally:
                 with open_process() as process: process.put(("failed",))
     """,
+    "later-open-in-except-block": """
+        process.close()
+        with contextlib.suppress(ZeroDivisionError):
+            try: 1 / 0
+            finally:
+                try: {}[0]
+                except KeyError: process = open_process()
+                process.finish()
+    """,
+    "shared-future-in-except-block": """
+        async def observe_future(future):
+            try: await future
+            finally: await asyncio.sleep(600)
+        async def run_model():
+            (future := asyncio.Future()).set_exception(EOFError())
+            try: await future
+            except EOFError:
+                task = asyncio.create_task(observe_future(future))
+                await asyncio.sleep(0)
+                process.finish()
+        asyncio.run(run_model())
+    """,
+    "except-block-of-callee": """
+        def drain_input():
+            try: raise EOFError
+            except EOFError as error:
+                with contextlib.nullcontext(): process.finish()
+                raise SystemExit
+        try: sys.exit(0)
+        finally: drain_input()
+    """,
     "reader": """
         with contextlib.suppress(ZeroDivisionError):
             reader = tuplelog.open(space="unwinding", name=sys.argv[1], read_only=True)
@@ -127,6 +194,16 @@ SUCCESSES = {
         process.finish()
     """,
 }
+
+
+def run_program(space: Space, name: str, body: str) -> subprocess.CompletedProcess[str]:
+    program = f"{PROLOGUE}process = open_process(){textwrap.dedent(body)}"
+    command, environment = [sys.executable, "-c", program, name], space.cluster.get_environment()
+    return subprocess.run(command, env=environment, capture_output=True, text=True)
+
+
+def is_finished(space: Space, name: str) -> bool:
+    return "AlreadyFinished" in run_program(space, name, "").stderr
 
 
 def test_finish_in_a_finally_block_keeps_the_log_of_an_external_process(space: Space) -> None:
@@ -142,20 +219,14 @@ def test_finish_in_a_finally_block_keeps_the_log_of_an_external_process(space: S
 
 
 def test_finish_is_refused_only_in_the_finally_block_of_a_failure(space: Space) -> None:
-    def run_program(name: str, body: str) -> subprocess.CompletedProcess[str]:
-        program = f"{PROLOGUE}process = open_process(){textwrap.dedent(body)}"
-        command, environment = (
-            [sys.executable, "-c", program, name],
-            space.cluster.get_environment(),
-        )
-        return subprocess.run(command, env=environment, capture_output=True, text=True)
-
+    errors = {}
     for name, body in (FAILURES | SUCCESSES).items():
-        result = run_program(name, body)
+        result = run_program(space, name, body)
         is_refused = "call it only at the end of the work" in result.stderr
-        is_finished = "AlreadyFinished" in run_program(name, "").stderr
         expected = (1, True, False) if name in FAILURES else (0, False, True)
-        assert (result.returncode, is_refused, is_finished) == expected, (name, result.stderr)
+        if (result.returncode, is_refused, is_finished(space, name)) != expected:
+            errors[name] = result.stderr
+    assert not errors, list(errors)
 
 
 def test_worker_and_its_replay_may_finish_in_a_finally_block(space: Space) -> None:
