@@ -10,3 +10,79 @@ One machine carries a third of the rate, so only separate machines can answer th
 | 2 | Do standbys recover in 3 s under that load? | The same. |
 | 3 | Does twice that rate level off, also with large checkpoints, without a restart of a survivor? | The same. |
 | 4 | Does step 1 hold beside 5 TB? | A machine has 25 GB of disk, so about 1,000. |
+
+```sh
+tuplelog bench rack-failure --cluster client.toml --processes 6400 --rate 300000 --tuple-bytes heavy-tailed --fault-second 11 --seconds 29
+```
+
+There were 800 agents in 20 racks, checkpoints of 64 KiB and no computation. One rack stopped silently, with 320 workers. The warm-up lasted 30 to 70 s, and each run had a new cluster on empty disks.
+The method is that of [the earlier table](where-the-time-goes.md#method), once a second, with ten UDP round trips a second from each machine to random servers.
+
+**Step 1 holds only in part, so steps 3 and 4 were not run.** With the last build, the rate was carried before the fault in two of three runs, and the recovery took under 12 s in two. In none did all calls stay under 2 s.
+
+## Before: 0.11.0 on 60 servers of 4 cores
+
+Times are seconds after the fault, which included the control leader. *Servers* gives the shares of processor time in this order: in tuplelog, the tunnel and the kernel's threads, waiting for the disk, taken by the host, idle.
+
+| Phase | 50% | 90% | Last | Limit | Up to the 90% | Why the last were last |
+|---|---|---|---|---|---|---|
+| Steady calls | 16 ms | 70 ms | slowest 1%: 228 ms | 4 ms idle | Servers: 21, 33, 3, 11, 32%. Worker machines are 37% busy. | Slow servers, and that of the hottest key. |
+| Detection | 10.75 | 10.75 | 10.90 | 10.0 | All wait for the election and the lease. Servers: 21, 32, 3, 10, 35%. | No tail. |
+| Claim, restore | 10.96 | 11.11 | 11.50 | 10.03 | Workers wait for the control leader. | One slow worker machine. |
+| Fences | 11.94 | 12.52 | 12.65 | 10.07 | They wait for the slowest of 331 shards. Servers: 23, 30, 4, 10, 33%, and each reads 80 MB/s. | All wait alike. |
+| Replay | 12.74 | 13.19 | 13.97 | 10.09 | Checkpoints are 15 to 18 s old, so they fetch 1.66 GB. The survivors fall to 80,000 calls/s. | That machine. |
+| First new call | 12.88 | 13.32 | **14.12** | **10.1** | | That machine. |
+
+**The machines mostly waited.** A process makes one call at a time, so 300,000 calls/s need a mean latency of 21.3 ms, and it was 31. No more cores would change that. So the work went into
+[the path of a recovery](recovery-path.md), [congested and hot servers](congested-servers.md), and [the packets, wakeups and syncs of a call](tuple-size.md).
+
+## After: 0.12.0 on 80 servers of 6 cores
+
+This is the slowest recovery of the last three runs. It also lost the control leader.
+
+| Phase | 50% | 90% | Last | Limit | Up to the 90% | Why the last were last |
+|---|---|---|---|---|---|---|
+| Steady calls | 15 ms | 38 ms | slowest 1%: 83 ms | 14 ms under this load | Servers: 18, 24, 3, 13, 42%. Worker machines are 47% busy. | The host took up to 62% of single servers. |
+| Detection | 10.72 | 10.72 | 10.72 | 10.0 | All wait for the election and the lease. Servers: 16, 21, 3, 15, 46%. | No tail. |
+| Claim, restore | 10.89 | 10.98 | 11.55 | 10.03 | In all of `open`, a worker computes for 4% and waits for a core for 1%. | Three of the last five waited 0.4 s for their claim. |
+| Fences | 11.36 | 11.53 | 12.24 | 10.07 | They wait for the slowest tuple shard. Servers: 16, 20, 3, 17, 44%. | They began last. |
+| Replay | 11.57 | 11.88 | 12.86 | 10.09 | Checkpoints are 1.5 to 4.5 s old, so they fetch 0.35 GB. A worker computes for 6%. | One replay took 1.1 s; its cause was not traced. |
+| First new call | 11.60 | 11.95 | **12.87** | **10.1** | | The same. |
+
+The limits of the recovery are counted [as before](where-the-time-goes.md#the-table). That of a call is two round trips, whose mean was 6.5 ms from a worker machine and 7.9 ms between servers. They take 2 to 3 ms on idle machines.
+
+## All runs with a fault
+
+Every run with a report was verified, and restarted no survivor. The survivors offer 285,000 calls/s, and call faster while they are behind their schedule. Each group of rows had other machines, so **no two builds were alternated**.
+
+| Servers × cores | Build; options | Survivors before and after the fault, thousand/s | Last caught up, s | Longest call, s | Taken from the servers by the hosts |
+|---|---|---|---|---|---|
+| 60 × 4 | 0.11.0 | 196, 175 | 14.1 | 5.2 | 11% |
+| | 0.11.0 | 155, 227 | 15.3 | 12.2 | 11% |
+| 80 × 4 | A | 256, 249 | 11.9 | 8.1 | 6% |
+| | A; chunks from 128 KiB | 214, 236 | 13.1 | 2.4 | 7% |
+| 80 × 6 | B | 259, 254 | 11.9 | 1.6 | 7% |
+| | B; `--standby` | 270, 229 | 3.7 | 2.4 | 6% |
+| 100 × 5 | C | 148, 249 | 12.7 | 5.1 | 17% |
+| | C; the control leader survives | 201, 214 | 11.6 | 4.3 | 17% |
+| 80 × 6 | D | 242, 208 | 11.9 | 3.1 | 16% |
+| | D; the control leader survives | 302, 276 | 11.5 | 5.4 | 14% |
+| | D | 304, 241 | 12.9 | 2.8 | 13% |
+
+A has the shorter recovery, the larger datagrams and the eviction of congested servers. B adds the relief of hot servers. Both lack link-time optimization, and the run with standbys had a higher threshold for forwarding.
+C is a release build of B, and D (53e09641) adds [the prompt election](bugs/queued-entries-delay-election.md). The first three runs had two tuple shards for each server, and the others one. There were as many worker machines of 4 cores as servers, but at least 80.
+
+The run with standbys was made before step 1 held. Its promotions ended after 2.6 to 2.9 s, against a limit of 1.9 s.
+
+All of it took 824 core-hours. About 180 went to errors of my scripts, of which one hung for the whole timeout of a command. Two further runs with a fault gave no report, because the script ended them during their verification, which takes about 22 s.
+
+## What stands in the way
+
+| Miss | Measurement | Next step |
+|---|---|---|
+| The rate | Two round trips under load take 14 of the 21.3 ms. The hottest server adds 4 to 5 ms to the mean call, and chunks 1.5. So any slow server costs the rate: the runs with a mean of 20 ms carried it, and those with 23 ms or more did not. | Machines whose hosts take less. More servers did not help: the cluster of 100 had the worst hosts. |
+| The rate after the fault | It is 3 to 27% below the offer. Some shards then have one follower, so they commit at its speed; that was not isolated. | |
+| Calls over 2 s | In the last three runs, each had a server evicted for congestion. Its eviction needs about 2 s of evidence, and its uploads wait longer. | Let the followers replace a late leader. |
+| The last 1.5 to 2.8 s of a recovery | An election adds 0.7 s to the lease. The last workers are 0.3 to 1.3 s behind the median, in two runs nearly all on one slow machine. | Prefer agents with short round trips for a replacement. |
+| Standbys | A promotion waits for the election and then 1.5 s, and the first call for another 0.5 to 0.8 s. | |
+| 5 TB | It needs step 1, and about 600 core-hours. | |

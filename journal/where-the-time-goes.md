@@ -1,5 +1,7 @@
 # Where the time goes
 
+[The runs with large tuples](full-rate.md) have later tables.
+
 The main job: 6,400 workers under 800 agents offer 300,000 operations/s and lose one of 20 racks, with 320 workers and the control leader.
 
 ```sh
