@@ -33,7 +33,7 @@ Times are seconds after the fault, which included the control leader. *Servers* 
 | Replay | 12.74 | 13.19 | 13.97 | 10.09 | Checkpoints are 15 to 18 s old, so they fetch 1.66 GB. The survivors fall to 80,000 calls/s. | That machine. |
 | First new call | 12.88 | 13.32 | **14.12** | **10.1** | | That machine. |
 
-**The machines mostly waited.** A process makes one call at a time, so 300,000 calls/s need a mean latency of 21.3 ms, and it was 31. No more cores would change that. So the work went into
+**The machines mostly waited.** A process makes one call at a time, so 300,000 calls/s need a mean latency of 21.3 ms, and it was 31. So the work went into
 [the path of a recovery](recovery-path.md), [congested and hot servers](congested-servers.md), and [the packets, wakeups and syncs of a call](tuple-size.md).
 
 ## After: 0.12.0 on 80 servers of 6 cores
@@ -74,7 +74,7 @@ C is a release build of B, and D (53e09641) adds [the prompt election](bugs/queu
 
 The run with standbys was made before step 1 held. Its promotions ended after 2.6 to 2.9 s, against a limit of 1.9 s.
 
-All of it took 824 core-hours. About 180 went to errors of my scripts, of which one hung for the whole timeout of a command. Two further runs with a fault gave no report, because the script ended them during their verification, which takes about 22 s.
+All of it took 824 core-hours. About 200 went to errors of my scripts, of which one hung for the whole timeout of a command. Two further runs with a fault gave no report, because the script ended them during their verification, which takes about 22 s.
 
 ## What stands in the way
 
@@ -83,6 +83,6 @@ All of it took 824 core-hours. About 180 went to errors of my scripts, of which 
 | The rate | Two round trips under load take 14 of the 21.3 ms. The hottest server adds 4 to 5 ms to the mean call, and chunks 1.5. So any slow server costs the rate: the runs with a mean of 20 ms carried it, and those with 23 ms or more did not. | Machines whose hosts take less. More servers did not help: the cluster of 100 had the worst hosts. |
 | The rate after the fault | It is 3 to 27% below the offer. Some shards then have one follower, so they commit at its speed; that was not isolated. | |
 | Calls over 2 s | In the last three runs, each had a server evicted for congestion. Its eviction needs about 2 s of evidence, and its uploads wait longer. | Let the followers replace a late leader. |
-| The last 1.5 to 2.8 s of a recovery | An election adds 0.7 s to the lease. The last workers are 0.3 to 1.3 s behind the median, in two runs nearly all on one slow machine. | Prefer agents with short round trips for a replacement. |
+| The 1.4 to 2.8 s of a recovery beyond its limit | An election adds 0.7 s to the lease. The last workers are 0.5 to 1.3 s behind the median, and in two earlier runs they were nearly all on one slow machine. | Prefer agents with short round trips for a replacement. |
 | Standbys | A promotion waits for the election and then 1.5 s, and the first call for another 0.5 to 0.8 s. | |
 | 5 TB | It needs step 1, and about 600 core-hours. | |
