@@ -390,3 +390,37 @@ consecutive ids of the model, for which `rank_load` orders the servers in almost
 | `large_values_arrive_intact_…`: a tuple of exactly the limit | The old form was right, for a limit of 64 MiB, and that size is still sent. At 4 GiB, three replicas write 12 GiB, which is unreliable beside other tests with deadlines. **Only validation** is tested at the limit. |
 | `random_faults`: one fence for each open | The old form was wrong: an open whose reply is lost takes effect more than once. |
 | The excuses for a restart after a drain, a discarded checkpoint or an edited program | Each of these must restart a worker, so the old form would reject right behaviour. The history of the checker shows no discarded checkpoint, so it still excuses **every** incarnation of which a stream never opened. |
+
+# Tests that changed after 81579a27
+
+## Restored
+
+| Test | What was lost | Now |
+|---|---|---|
+| `fences_go_to_a_new_relay…` | It ran only with `accepts_divergence`, since three tuple shards are too few for a relay. | The default recovery runs too, with five tuple shards, so four fences are relayed as before. Its two row reads are counted. |
+| `fences_of_a_successor_are_repeated…` | It counted three fences instead of five, and discarded the row reads. | It compares the shards of the fences and of the row reads, also with `accepts_divergence` and a closed barrier, which have five fences. `background_fences_are_repeated…` has the other two fences of the default recovery. |
+| `r23_call_during_such_a_promotion…` | It accepted any `Fence` where it had accepted no request. | It requires one fence for each chunk shard, and nothing else. |
+| The fixed seeds | All servers had the newest active version, so no heartbeat lacked the ages of its renewals. | The seeds of six classes also run with `simulate_unfinished_upgrade`. That takes no random draw, so the other runs are unchanged. The two stability seeds run only with the newest version, and no simulated server refuses a request as `Unsupported`. |
+
+## New tests that had never been seen to fail
+
+One build had 37 switches, each of which disabled one part of the changes to recoveries, fetches, heartbeats, timers and local sockets.
+Every test that had come with those changes failed for at least one switch. Three did so by hanging, and were ended after 5 or 40 s:
+`expected_connection_opens_without_a_message`, `send_waits_while_the_socket_is_full` and `cancelled_sleep_neither_shortens…`.
+
+These parts failed none of the tests that were run. Each now has a test that fails without it.
+
+| Disabled part | Test |
+|---|---|
+| A `FenceFrom` waits for the check of its connection. | `fences_from_a_position_are_repeated…` |
+| A closed barrier awaits the fences of the chunk shards. | `fences_of_a_successor_are_repeated…` |
+| A large put waits only for the fences of its own chunk shards. | `r46_large_put_does_not_wait…` |
+| A large put connects to its tuple shard during its upload. | `connection_of_a_large_put…` |
+| The session sends a mandatory fetch to any replica. Only the router was tested. | `fetch_that_a_lagging_replica…` |
+| A worker is heard from the arrival of its renewal. | `original_is_heard_for_the_heartbeat_timeout…` |
+| A driver uses its `descriptor_timer`. | `timeout_with_a_descriptor_timer…` |
+
+`heartbeat_has_the_age_of_each_renewal…` checks the age that a server sends.
+
+No switch or new test covers the call of `connect_group` in the server, the reuse of the socket of a flush, the choice of
+`DescriptorTimer` by the agent and its checkpoint store, or the channel and the urgency of `FenceFrom`.

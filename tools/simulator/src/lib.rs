@@ -46,6 +46,7 @@ use std::sync::Once;
 use std::time::Duration;
 
 pub use scenario::{Scenario, ScenarioClass};
+use tuplelog_protocol::version::OLDEST_WIRE_VERSION;
 
 /// A broken promise, or a run that made no progress after its faults were healed.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -77,7 +78,16 @@ pub fn simulate(seed: u64) -> Result<Summary, Violation> {
 /// is 0. Any change of the code shifts the draws of a seed, so only its variations can show that a
 /// failure is gone.
 pub fn simulate_variation(seed: u64, variation: u64) -> Result<Summary, Violation> {
-    let scenario = Scenario { seed: seed ^ (variation << 40), ..Scenario::generate(seed) };
+    simulate_scenario(Scenario { seed: seed ^ (variation << 40), ..Scenario::generate(seed) })
+}
+
+/// Like [`simulate`], with the heartbeats that servers send before `upgrade finish`. Those lack the ages of the
+/// lease renewals.
+pub fn simulate_unfinished_upgrade(seed: u64) -> Result<Summary, Violation> {
+    simulate_scenario(Scenario { active_version: OLDEST_WIRE_VERSION, ..Scenario::generate(seed) })
+}
+
+fn simulate_scenario(scenario: Scenario) -> Result<Summary, Violation> {
     install_panic_hook();
     FIRST_PANIC.set(None);
     let result = panic::catch_unwind(|| world::World::new(scenario).run());

@@ -101,6 +101,8 @@ pub(crate) struct Workload {
 pub struct Scenario {
     pub(crate) seed: u64,
     pub(crate) settings: ClusterSettings,
+    /// The wire version that decides which variant of the heartbeat the servers send.
+    pub(crate) active_version: u32,
     pub(crate) rack_count: usize,
     pub(crate) host: HostConfig,
     /// The disk quota of a server, divided by the number of its tuple and chunk logs.
@@ -308,6 +310,7 @@ impl Scenario {
         let has_hung_disk = replica_count > 1 && separate_random.u8(..8) == 0;
         Self {
             seed,
+            active_version: tuplelog_protocol::version::WIRE_VERSION,
             settings: ClusterSettings {
                 replica_count,
                 tuple_shard_count: random.u32(1..=4),

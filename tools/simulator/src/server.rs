@@ -290,7 +290,7 @@ impl Server {
             settings,
             environment.random.u64(..),
         );
-        coordinator.active_version = tuplelog_protocol::version::WIRE_VERSION;
+        coordinator.active_version = environment.scenario.active_version;
         environment.stores.insert(store, self.index);
         self.disk.record_discovery(now, DamageKind::Corruption);
         self.boot_count += 1;

@@ -847,6 +847,34 @@ mod tests {
     }
 
     #[test]
+    fn heartbeat_has_the_age_of_each_renewal_once_the_upgrade_is_finished() {
+        let (start, age) = (Instant::now(), Duration::from_millis(300));
+        for (active_version, expected_ages) in
+            [(RENEWAL_AGE_VERSION - 1, None), (RENEWAL_AGE_VERSION, Some(vec![age]))]
+        {
+            let mut coordinator = start_coordinator(start, 3);
+            coordinator.active_version = active_version;
+            let holder = LeaseHolder::Process(Default::default(), Default::default());
+            coordinator.handle_request(start, ServerRequest::RenewLease(holder, None, None));
+
+            coordinator.handle_timeout(start + age);
+
+            let mut transmits = std::iter::from_fn(|| coordinator.poll_transmit());
+            let ages = transmits.find_map(|own| match &own.message.body {
+                ClientMessageBody::Shard(_, Request::Control(request)) => match &**request {
+                    ControlRequest::ServerHeartbeat(_) => Some(None),
+                    ControlRequest::ServerHeartbeatWithAges(contents) => {
+                        Some(Some(contents.2.clone()))
+                    }
+                    _ => None,
+                },
+                _ => None,
+            });
+            assert_eq!(ages, Some(expected_ages));
+        }
+    }
+
+    #[test]
     fn heartbeat_that_the_control_leader_does_not_support_is_repeated_as_a_plain_one() {
         let now = Instant::now();
         let mut coordinator = start_coordinator(now, 3);

@@ -5,16 +5,21 @@ use std::time::Duration;
 
 use tuplelog_protocol::call::{Access, Match, MatchBody, Operation, TupleBody};
 use tuplelog_protocol::chunk::{ChunkId, ChunkedValue};
+use tuplelog_protocol::cluster::ShardRoute;
 use tuplelog_protocol::codec::Payload;
 use tuplelog_protocol::control::{ControlRequest, ControlResponse};
-use tuplelog_protocol::ids::{Digest, Incarnation, TupleId};
+use tuplelog_protocol::ids::{Digest, Incarnation, ShardId, StoreId, Term, TupleId};
 use tuplelog_protocol::limits::CHUNK_BYTES;
-use tuplelog_protocol::message::{FetchMode, Request, Response};
+use tuplelog_protocol::message::{
+    Channel, ClientMessageBody, FetchMode, Request, Response, ServerMessage,
+};
 use tuplelog_protocol::tuple::{ANY, Tuple};
 use tuplelog_protocol::{template, tuple};
-use tuplelog_session::{Call, CallOutput, Error, StreamedTuple, Transfer, TransferOutput};
+use tuplelog_session::{
+    Call, CallOutput, Endpoint, Error, StreamedTuple, Transfer, TransferOutput,
+};
 
-use crate::script::{Script, Sent, create_determinant, create_opened, create_take, inline};
+use crate::script::{SERVER, Script, Sent, create_determinant, create_opened, create_take, inline};
 
 pub type Chunks = BTreeMap<ChunkId, Payload>;
 
@@ -156,6 +161,50 @@ fn tuples_that_a_replica_lacks_or_leaves_out_are_requested_again() {
         reply_with_tuples(&mut script, fetch, &[Some(&tuples[index])]);
     }
     assert_eq!(script.take_output(), CallOutput::Tuples(tuples.into()));
+}
+
+#[test]
+fn fetch_that_a_lagging_replica_keeps_missing_reaches_one_that_has_failed_earlier() {
+    let (mut script, failed_store) = (Script::open(), StoreId(2));
+    let routes = (0..3).map(ShardId::tuple).map(|shard| ShardRoute {
+        shard,
+        term: Term(2),
+        leader: Some(SERVER),
+        replicas: vec![SERVER, failed_store],
+    });
+    script.session.handle_message(
+        script.now,
+        SERVER,
+        ServerMessage::LeadersChanged(routes.collect()),
+    );
+    script.start_call(create_take(template!["field", ANY], None));
+    let take = script.take_request();
+    script.session.handle_disconnect(script.now, failed_store, Channel::Bulk);
+    // The suspicion of `failed_store` ends, and its failure stays unresolved.
+    script.now += Duration::from_secs(60);
+    script.reply_with_matches(&take, vec![stored(&tuple!["field", 0])]);
+
+    let mut miss_count = 0;
+    loop {
+        let Some(sent) = script.session.poll_transmit() else {
+            script.now = script.now.max(script.session.poll_timeout().unwrap());
+            script.session.handle_timeout(script.now);
+            continue;
+        };
+        let ClientMessageBody::Shard(shard, request @ Request::FetchTuples(..)) =
+            &sent.message.body
+        else {
+            continue;
+        };
+        if sent.store == failed_store {
+            break;
+        }
+        miss_count += 1;
+        assert!(miss_count < 8, "no fetch has reached {failed_store}");
+        let fetch = Sent { id: sent.message.id, shard: *shard, request: request.clone() };
+        reply_with_tuples(&mut script, &fetch, &[None]);
+    }
+    assert!(miss_count >= 5, "{miss_count}");
 }
 
 #[test]

@@ -357,23 +357,67 @@ fn take_is_revoked_on_a_new_leader_although_the_old_one_is_silent() {
     assert!(matches!(script.take_request().request, Request::Revoke(_)));
 }
 
+/// Returns the shards of the new fences, and those of the other new requests, which must be row reads.
+pub fn take_fenced_and_read_shards(script: &mut Script) -> [Vec<ShardId>; 2] {
+    let requests = script.take_requests();
+    assert!(requests.iter().all(|sent| is_fence_or_row_read(&sent.request)), "{requests:?}");
+    let (reads, fences): (Vec<_>, Vec<_>) =
+        requests.into_iter().partition(|sent| matches!(sent.request, Request::Gather { .. }));
+    [fences, reads].map(|requests| requests.iter().map(|sent| sent.shard).collect())
+}
+
+/// Breaks the connection, answers its check with `responses`, and returns the shards that are fenced again.
+pub fn list_repeated_fences(script: &mut Script, responses: &[Response]) -> Vec<ShardId> {
+    script.break_connection();
+    script.advance_time(Duration::from_millis(100));
+    for response in responses {
+        let check = script.take_request();
+        script.reply(&check, response.clone());
+    }
+    let transmits = std::iter::from_fn(|| script.session.poll_transmit());
+    let mut shards = Vec::from_iter(transmits.filter_map(|sent| match sent.message.body {
+        ClientMessageBody::Shard(shard, Request::Fence(_) | Request::FenceFrom(_)) => Some(shard),
+        _ => None,
+    }));
+    shards.sort();
+    shards
+}
+
 #[test]
 fn fences_of_a_successor_are_repeated_only_if_the_servers_still_have_its_open() {
-    let is_fence = |request: &Request| matches!(request, Request::Fence(_));
-    for (stored_incarnation, expected_count) in [(2, 3), (1, 0)] {
+    let shards = Vec::from_iter(create_opened(2).space.shards());
+    for (opened, fence_count) in [
+        (create_opened(2), 3),
+        (Opened { accepts_divergence: true, ..create_opened(2) }, 5),
+        (Opened { is_barrier_closed: true, ..create_opened(2) }, 5),
+    ] {
+        let (fenced_shards, read_shards) = shards.split_at(fence_count);
+        for (stored_incarnation, expected_shards) in [(2, fenced_shards), (1, &[])] {
+            let mut script = Script::start(create_options(), opened.clone());
+            let barrier_waits =
+                script.take_matching(|request| matches!(request, Request::Control(_)));
+            assert_eq!(barrier_waits.len(), usize::from(opened.is_barrier_closed));
+            assert_eq!(take_fenced_and_read_shards(&mut script), [fenced_shards, read_shards]);
+
+            let row = ControlResponse::Opened(create_opened(stored_incarnation));
+            assert_eq!(list_repeated_fences(&mut script, &[row.into()]), expected_shards);
+        }
+    }
+}
+
+#[test]
+fn background_fences_are_repeated_only_if_the_servers_still_have_the_open() {
+    let chunk_shards = [0, 1].map(ShardId::chunk);
+    for (stored_incarnation, expected_shards) in [(2, &chunk_shards[..]), (1, &[])] {
         let mut script = Script::start(create_options(), create_opened(2));
-        assert_eq!(script.take_matching(is_fence).len(), 3);
-        script.take_matching(is_fence_or_row_read);
-        script.break_connection();
-        script.advance_time(Duration::from_millis(100));
-        let check = script.take_request();
+        let page = Gathered { incarnation: Incarnation(2), ..Gathered::default() };
+        for request in script.take_requests() {
+            script.reply(&request, Response::Gathered(page.clone()));
+        }
+        assert_eq!(take_fenced_and_read_shards(&mut script), [&chunk_shards[..], &[]]);
 
-        script.reply(&check, ControlResponse::Opened(create_opened(stored_incarnation)).into());
-
-        let fences = std::iter::from_fn(|| script.session.poll_transmit()).filter(
-            |sent| matches!(&sent.message.body, ClientMessageBody::Shard(_, request) if is_fence(request)),
-        );
-        assert_eq!(fences.count(), expected_count);
+        let row = ControlResponse::Opened(create_opened(stored_incarnation));
+        assert_eq!(list_repeated_fences(&mut script, &[row.into()]), expected_shards);
     }
 }
 
@@ -426,29 +470,55 @@ fn fences_of_a_recovery_ask_their_server_for_its_uptime_once() {
 
 #[test]
 fn fences_go_to_a_new_relay_only_if_the_servers_still_have_the_open() {
-    for (stored_incarnation, expected_count) in [(2, 4), (1, 0)] {
-        let mut script = Script::new(create_options());
-        let open = script.take_request();
-        let routes = create_opened(1).space.shards().zip(100..).map(|(shard, id)| ShardRoute {
-            shard,
-            term: Term(2),
-            leader: Some(StoreId(id)),
-            replicas: vec![StoreId(id)],
-        });
-        let announcement = ServerMessage::LeadersChanged(routes.collect());
-        script.session.handle_message(script.now, SERVER, announcement);
-        script.break_connection();
-        // An accepted divergence fences the chunk shards together with the tuple shards.
-        let opened = Opened { accepts_divergence: true, ..create_opened(2) };
-        script.reply(&open, ControlResponse::Opened(opened).into());
-        let check = script.take_request();
+    // Both fence five shards at once. An accepted divergence does so with the two chunk shards.
+    let mut default_recovery = create_opened(2);
+    default_recovery.space.tuple_shard_count = 5;
+    let accepted_divergence = Opened { accepts_divergence: true, ..create_opened(2) };
+    for (opened, row_read_count) in [(default_recovery, 2), (accepted_divergence, 0)] {
+        for (stored_incarnation, expected_count) in [(2, 4), (1, 0)] {
+            let mut script = Script::new(create_options());
+            let open = script.take_request();
+            let routes = opened.space.shards().zip(100..).map(|(shard, id)| ShardRoute {
+                shard,
+                term: Term(2),
+                leader: Some(StoreId(id)),
+                replicas: vec![StoreId(id)],
+            });
+            let announcement = ServerMessage::LeadersChanged(routes.collect());
+            script.session.handle_message(script.now, SERVER, announcement);
+            script.break_connection();
+            script.reply(&open, ControlResponse::Opened(opened.clone()).into());
+            let reads = script.take_matching(|request| matches!(request, Request::Gather { .. }));
+            assert_eq!(reads.len(), row_read_count);
+            let check = script.take_request();
 
-        script.reply(&check, ControlResponse::Opened(create_opened(stored_incarnation)).into());
+            script.reply(&check, ControlResponse::Opened(create_opened(stored_incarnation)).into());
 
-        let relayed = std::iter::from_fn(|| script.session.poll_transmit())
-            .filter(|sent| matches!(sent.message.body, ClientMessageBody::Forward(_)));
-        assert_eq!(relayed.count(), expected_count);
+            let relayed = std::iter::from_fn(|| script.session.poll_transmit())
+                .filter(|sent| matches!(sent.message.body, ClientMessageBody::Forward(_)));
+            assert_eq!(relayed.count(), expected_count);
+        }
     }
+}
+
+#[test]
+fn connection_of_a_large_put_opens_during_its_upload() {
+    let mut script = Script::open();
+    let routes = (0..3).map(ShardId::tuple).map(|shard| ShardRoute {
+        shard,
+        term: Term(2),
+        leader: Some(StoreId(2)),
+        replicas: vec![StoreId(2)],
+    });
+    script.session.handle_message(
+        script.now,
+        SERVER,
+        ServerMessage::LeadersChanged(routes.collect()),
+    );
+
+    script.start_call(Call::Put(vec![tuple!["large", vec![0u8; 1 << 20]]]));
+
+    assert_eq!(script.session.poll_expected_connection(), Some((StoreId(2), Channel::Interactive)));
 }
 
 #[test]

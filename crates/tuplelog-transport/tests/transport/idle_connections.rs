@@ -9,7 +9,7 @@ use tuplelog_protocol::message::{
     Channel, ClientMessage, ClientMessageBody, Request, RequestId, ServerMessage, ServerRequest,
 };
 use tuplelog_router::{Endpoint, Transmit};
-use tuplelog_transport::{Driver, IdleConfig};
+use tuplelog_transport::{DescriptorTimer, Driver, IdleConfig};
 
 use crate::support::{Cluster, await_bounded};
 
@@ -22,6 +22,7 @@ struct Client {
     connected_stores: BTreeSet<StoreId>,
     expected_store: Option<StoreId>,
     has_servers: bool,
+    timeout: Option<Instant>,
 }
 
 impl Endpoint for Client {
@@ -41,10 +42,12 @@ impl Endpoint for Client {
         !self.unanswered_stores.contains(&store) && self.connected_stores.remove(&store)
     }
 
-    fn handle_timeout(&mut self, _: Instant) {}
+    fn handle_timeout(&mut self, now: Instant) {
+        self.timeout.take_if(|timeout| *timeout <= now);
+    }
 
     fn poll_timeout(&self) -> Option<Instant> {
-        None
+        self.timeout
     }
 
     fn poll_transmit(&mut self) -> Option<Transmit> {
@@ -89,6 +92,33 @@ async fn expected_connection_opens_without_a_message() {
         () = drive => unreachable!(),
         accepted = await_bounded(accept) => assert!(accepted.is_some()),
     }
+}
+
+#[tokio::test]
+async fn timeout_with_a_descriptor_timer_parks_the_thread_once() {
+    let cluster = Cluster::create();
+    let (_listener, _publication) = cluster.listen(StoreId(1));
+    let mut driver = Driver::new(cluster.create_dialer("client"), Client::default());
+    driver.descriptor_timer = Some(DescriptorTimer::new().unwrap());
+    let metrics = tokio::runtime::Handle::current().metrics();
+    let mut park_counts = Vec::new();
+
+    let expire_timeouts = async {
+        for _ in 0..4 {
+            let earlier_count = metrics.worker_park_count(0);
+            driver.endpoint_mut().timeout = Some(Instant::now() + Duration::from_millis(150));
+            poll_fn(|context| {
+                driver.poll(context).unwrap();
+                if driver.endpoint().timeout.is_some() { Poll::Pending } else { Poll::Ready(()) }
+            })
+            .await;
+            park_counts.push(metrics.worker_park_count(0) - earlier_count);
+        }
+    };
+    await_bounded(expire_timeouts).await;
+
+    // The discovery of the server wakes the thread too, and so does the timer of `await_bounded`.
+    assert!(park_counts.iter().filter(|&&count| count <= 1).count() >= 2, "{park_counts:?}");
 }
 
 #[tokio::test]

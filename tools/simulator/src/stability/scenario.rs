@@ -80,6 +80,7 @@ impl Scenario {
     pub(crate) fn draw_large_cluster(seed: u64, random: &mut Rng) -> Self {
         let mut scenario = Self {
             seed,
+            active_version: tuplelog_protocol::version::WIRE_VERSION,
             settings: ClusterSettings {
                 lease: Duration::from_secs(choose(random, [5, 10, 10])),
                 repair_delay: Duration::from_secs(choose(random, [5, 30])),

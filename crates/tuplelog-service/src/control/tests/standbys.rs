@@ -184,6 +184,27 @@ fn standby_ends_when_the_original_is_heard_and_a_flapping_machine_backs_off() {
 }
 
 #[test]
+fn original_is_heard_for_the_heartbeat_timeout_from_the_arrival_of_an_old_renewal() {
+    let mut harness = start_job(3, 1);
+    harness.disconnect_machine(0);
+    harness.run_with_reports(1.5);
+    let process = harness.list_standbys()[0].1.process;
+    let heartbeat = ServerHeartbeat {
+        renewals: vec![(LeaseHolder::Process(process, Incarnation(1)), None)],
+        ..harness.build_heartbeat(harness.live_servers[&StoreId(0)].clone())
+    };
+    let contents = (heartbeat, None, vec![Duration::from_millis(500)]);
+    harness.call_control(ControlRequest::ServerHeartbeatWithAges(contents.into()));
+    harness.run_with_reports(0.7);
+    assert_eq!(harness.list_standbys().len(), 1);
+
+    harness.report_liveness(vec![LeaseHolder::Agent(AgentId(0))], Duration::ZERO);
+    harness.run_with_reports(0.1);
+
+    assert_eq!(harness.list_standbys(), []);
+}
+
+#[test]
 fn standby_outlasts_the_lease_until_it_exceeds_the_progress_timeout() {
     for progress_timeout in [None, Some(Duration::from_secs(90))] {
         let mut harness = start_job_with(3, JobSpec { progress_timeout, ..build_job(3) });

@@ -450,6 +450,21 @@ fn r46_only_a_large_put_waits_for_the_fence_of_its_chunk_shard() {
 }
 
 #[test]
+fn r46_large_put_does_not_wait_for_the_fence_of_another_chunk_shard() {
+    let completes_put = |held_number: &_| {
+        let (mut cluster, held_shard) = (Cluster::default(), ShardId::chunk(*held_number));
+        let worker = cluster.open_process("worker");
+        cluster.crash_client(worker);
+        cluster.hold_messages(move |message| is_fence(message) && message.shard == held_shard);
+        let worker = cluster.open_process("worker");
+        cluster
+            .start_call(worker, make_put(tuplelog_protocol::tuple!["large", vec![0u8; 1 << 19]]));
+        cluster.poll_output(worker).is_some()
+    };
+    assert_eq!((0..2).filter(completes_put).count(), 1);
+}
+
+#[test]
 fn r46_chunks_that_follow_the_read_of_their_rows_do_not_leak() {
     // With two late chunks, the successor does not know that it repeats the put.
     for late_shard_count in [1, 2] {
