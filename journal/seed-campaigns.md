@@ -207,3 +207,13 @@ at a later one. 2000900003 passed all of four variations. `test_open_simulator_s
 | e03186ec | 117 and 311 with standbys, 312, at a load of up to 570 | 523 to 553 | All three passed. No survivor restarted. The longest recoveries took 42.0, 40.4 and 39.9 s, and the longest calls 42.0, 15.7 and 39.9 s |
 | e03186ec | 311 with standbys, five servers and five agents, for 55 minutes | 474 | Passed. The longest recovery and the longest call took 39.8 s |
 | e2ef1802 | 117 and 311 with standbys, 312, at a load of up to 190 | 523 to 559 | 117 passed. The others [moved 1 and 10 survivors](bugs/healthy-machine-loses-stalled-workers.md), and violated nothing else. Their longest recoveries took 41.0 and 40.5 s |
+
+## The seeds of 0.12.0
+
+At 131d0fab, two of 2,740 seeds failed, and no answer was wrong. They were 1,200 from 12000000, 480 each from 1012000000 and 4012000000, 144 from 3012000000,
+200 each from 5012000000 and 6012000000, and 36 stability seeds from 2000000000. Both failures are open.
+
+- 1012000133, and none of 60 variations: the job never ends beside a full disk. The simulator is wrong. It drains the only agent, and draws 74 s for that, which outlasts
+  the 60 s that a stall may take. Healing does not end a drain. 1000000285 had the same symptoms.
+- 12000785: a healthy worker is moved (P6). The only server loses its power at about second 43, and all datagrams are lost. From second 50.5 on the link of one agent counts as
+  `Unreachable`, and it is blamed at 55. Why is not known. It resembles 12005667. None of 700 variations fails, and none of 700 at 81579a27, so the comparison does not show whether it is new.
