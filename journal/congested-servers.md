@@ -25,7 +25,17 @@ One of its shards then stayed for over 4 s more. A transfer needs one and a half
 Each link has one vote, so a lossy agent with many samples has no more weight than another. One pause shows on the links of the agents whose home the server is. Those are under half of all, hence the two thirds.
 The call rate that it needs keeps a burst of large values from costing a leadership. An evicted leader now also steps down once a transfer has failed.
 
-**Its gain was not measured by itself,** because the hosts cause these events at random. It evicted up to three servers in a run, whose shards stepped down 0.2 to 0.9 s later. It is no cure:
+A model that did not write it capped the uplink of one of 12 local servers at 8 Mbit/s, under `mixed --processes 192 --rate 8000 --tuple-bytes 4096`. The releases ran side by side on 8 cores each, three times.
+
+| | 0.12.0 | 0.11.0 |
+|---|---|---|
+| Eviction after, s | 2.1, 2.0, 2.1 | 7.2, 7.1, 6.7 |
+| Calls/s in the next 15 s | 8,001, 7,999, 7,999 | 4,429, 2,166, 7,999 |
+| Longest call, s | 1.7, 2.3, 2.1 | 2.7, 3.6, 1.9 |
+
+It also saw one pause of 1.5 s evict a server, and a shard with three capped replicas return to a blamed server. The call rate is a mean over 30 s, so the rule [misses a new load](bugs/congestion-of-a-new-load.md).
+
+**On separate machines its gain was not isolated,** because the hosts cause these events at random. It evicted up to four servers in a run, whose shards stepped down 0.2 to 0.9 s later. It is no cure:
 
 - In one run, calls took up to 8 s around the eviction. They were probably uploads, whose mean at that server was 2.6 s.
 - A step-down [left a hot shard without a leader](bugs/queued-entries-delay-election.md) for 3 s, until that was fixed too.

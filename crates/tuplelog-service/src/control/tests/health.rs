@@ -475,6 +475,16 @@ fn congestion_evicts_at_once_and_at_most_a_tenth_of_the_busy_servers() {
 }
 
 #[test]
+#[should_panic(expected = "known issue")]
+fn congestion_evicts_a_server_whose_load_is_new() {
+    let mut harness = start_with_load(20, 0);
+    let load = Load { operations_per_second: 1_000, bytes_per_second: 120 << 20 };
+    harness.network.loads.insert(get_server(1), load);
+    harness.network.machine_qualities.insert(get_server(1), build_delay(200));
+    assert_eq!(harness.run_and_list_blamed(2.0), [get_server(1)], "known issue");
+}
+
+#[test]
 fn congestion_spares_the_control_leader_a_server_without_calls_and_one_that_has_paused() {
     let pause = LinkQuality::Delay { median: Duration::ZERO, sample_count: 2, stall_count: 1 };
     for (store, call_rate, quality) in
