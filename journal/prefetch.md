@@ -97,3 +97,8 @@ In the quietest run after the change, which lasted 34 s and included a [wave of 
 - The channel of a writer spins and yields before it blocks, which was 9% of that thread. With the channel of the standard library, three simultaneous pairs gave 82 and 73, 78 and 74, and 81 and 84 µs for each call. It was not kept.
 - Zeros in new segments would save that quarter, and double the bytes that a growing log writes. It was not tried.
 - Rounds at lower rates would save packets and add about 2 ms to each call. On separate machines, which are bound by latency, runs without rounds were faster ([forwarding.md](forwarding.md#calls-in-flight-as-the-trigger)). It was not tried.
+
+## On 32 cores
+
+[The final comparison](../docs/reference/performance.md#0120-on-one-machine) shows no gain over 0.9.0: 268 to 292 against 254 to 324 thousand calls/s. That is 1.1 times Valkey, against a target of 2. So the saving that 10 cores showed is below the noise there, or the
+machine has another limit. It was not profiled at that size.
