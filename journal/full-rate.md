@@ -86,3 +86,5 @@ All of it took 824 core-hours. About 200 went to errors of my scripts, of which 
 | The 1.4 to 2.8 s of a recovery beyond its limit | An election adds 0.7 s to the lease. The last workers are 0.5 to 1.3 s behind the median, and in two earlier runs they were nearly all on one slow machine. | Prefer agents with short round trips for a replacement. |
 | Standbys | A promotion waits for the election and then 1.5 s, and the first call for another 0.5 to 0.8 s. | |
 | 5 TB | It needs step 1, and about 600 core-hours. | |
+
+All builds after 0.11.0 fenced the chunk shards in the background, which [was withdrawn](bugs/background-chunk-fence-diverges.md) after these runs. So the release can recover more slowly.

@@ -76,3 +76,5 @@ A wrong guess: that this would remove the slowest chunk shard from the last reco
 | Answer a frontier put from its rows, as a standby does | 2 round trips | The last workers are those whose put is incomplete. |
 | Hold a promotion until the last renewal is 1.8 s old | up to 0.15 s of backoff | The refusal is specified by tests of safety. |
 | Connect during the lease | 4 round trips | A cold standby runs no code of the program. |
+
+The background fences of the chunk shards (R46) [were withdrawn](bugs/background-chunk-fence-diverges.md).

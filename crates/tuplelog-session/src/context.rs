@@ -86,7 +86,7 @@ pub(crate) enum StepRequest {
     Chunk {
         length: usize,
     },
-    /// A background fence that the chunks of the step wait for (R46).
+    /// A background fence that the chunks of the step wait for.
     Fence,
     /// Waits until a tuple shard gives the chunks a higher priority.
     Demand,

@@ -53,7 +53,7 @@ pub(crate) struct LiveStep {
     reached_shards: Option<Vec<ShardId>>,
     phase: Option<Box<StepPhase>>,
     pending_part_count: usize,
-    /// The unanswered fences of the chunk shards of a put, which sends nothing before them (R46).
+    /// The unanswered fences of the chunk shards of a put, which sends nothing before them.
     pending_fence_count: usize,
     /// The requests that then free the earlier chunks of a frontier put.
     unsent_discards: Vec<(ShardId, DiscardChunks)>,
@@ -177,7 +177,7 @@ impl LiveStep {
     /// The discards precede every part. Once a tuple shard has one, no later incarnation would send them.
     ///
     /// An earlier incarnation may have stored a chunk after the row of its shard was read. The incarnation is not
-    /// part of the location of a chunk, so `upload` has that shard too (R46).
+    /// part of the location of a chunk, so `upload` has that shard too.
     fn plan_discards(
         &mut self,
         upload: &Upload,

@@ -1,7 +1,4 @@
 //! The second step of recovery: fencing every shard, and collecting the log of the process.
-//!
-//! Only the fences of the tuple shards are awaited. A commit on a chunk shard waits behind large values, so its row
-//! is read, and its fence follows in the background (R46).
 
 use std::collections::BTreeMap;
 use std::mem;
@@ -120,14 +117,11 @@ impl Gather {
         gather
     }
 
-    /// An earlier incarnation can still store the chunks of its last put after a row was read. That is harmless
-    /// if this one repeats the put, so the fences are awaited wherever the program may have changed (R25, R26).
+    /// The fences of the chunk shards are awaited too, or an earlier incarnation could still record a put there.
     fn send_fences(&mut self, context: &mut Context, opened: &Opened, fence: Fence) {
-        let awaits_chunk_fences = opened.accepts_divergence || opened.is_barrier_closed;
         let (awaited_shards, background_shards): (Vec<_>, Vec<_>) =
             opened.space.shards().partition(|shard| match shard.kind {
-                ShardKind::Tuple | ShardKind::Control => true,
-                ShardKind::Chunk => awaits_chunk_fences,
+                ShardKind::Tuple | ShardKind::Control | ShardKind::Chunk => true,
                 // Its row has no call (R4), and its fence frees only chunks of earlier incarnations (R5).
                 ShardKind::Checkpoint => false,
             });
@@ -138,8 +132,6 @@ impl Gather {
         let request = ForwardableRequest::FenceFrom(Box::new((fence, self.get_first_position())));
         self.request_pages(context, &shortened_shards, &request);
         self.request_pages(context, &other_shards, &ForwardableRequest::Fence(fence));
-        let chunk_shards = background_shards.iter().filter(|shard| shard.kind == ShardKind::Chunk);
-        self.request_rows(context, &Vec::from_iter(chunk_shards.copied()));
         self.background_shards = background_shards;
     }
 

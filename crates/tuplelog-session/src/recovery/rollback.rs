@@ -46,7 +46,7 @@ struct AcknowledgedCall {
     incarnation: Incarnation,
     /// Each shard with the number of its determinants. A row has the call as soon as it blocks.
     determinant_counts: Vec<(ShardId, usize)>,
-    /// The chunk shards whose rows were only gathered, so that their fences may still be on their way (R46).
+    /// The chunk shards whose rows were only gathered, so that their fences may still be on their way.
     unfenced_shards: Vec<ShardId>,
 }
 

@@ -232,7 +232,7 @@ fn deadline_applies_to_a_flush_only_while_the_program_waits_for_it() {
 }
 
 #[test]
-fn recovery_does_not_wait_for_the_fences_of_chunk_and_checkpoint_shards() {
+fn recovery_does_not_wait_for_the_fences_of_checkpoint_shards() {
     let mut opened = create_opened(2);
     opened.space.checkpoint_shard_count = 2;
     let checkpoint_shards = [0, 1].map(|number| ShardId { kind: ShardKind::Checkpoint, number });
@@ -250,7 +250,7 @@ fn recovery_does_not_wait_for_the_fences_of_chunk_and_checkpoint_shards() {
     awaited.iter().for_each(|request| script.reply(request, Response::Gathered(page.clone())));
     let unanswered = script.take_matching(|request| matches!(request, Request::Fence(_)));
     let kinds = Vec::from_iter(unanswered.iter().map(|fence| fence.shard.kind));
-    assert_eq!(kinds, [[ShardKind::Chunk; 2], [ShardKind::Checkpoint; 2]].concat());
+    assert_eq!(kinds, [ShardKind::Checkpoint; 2]);
     script.answer_fences(|_| unreachable!());
     assert!(matches!(script.take_events()[..], [Event::Opened { .. }]));
 

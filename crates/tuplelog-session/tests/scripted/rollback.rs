@@ -193,29 +193,6 @@ fn backup_that_lacks_a_replayed_call_or_the_open_is_detected() {
 }
 
 #[test]
-fn r46_row_of_a_chunk_shard_without_its_fence_shows_no_restore() {
-    let (_, page) = run_take(&mut Script::open());
-    let row = Gathered { determinants: Vec::new(), ..page };
-    let mut script = Script::start(create_options(), create_opened(2));
-    for request in script.take_requests() {
-        let page = match request.shard == ShardId::chunk(0) {
-            true => row.clone(),
-            false => Gathered { incarnation: Incarnation(2), ..Gathered::default() },
-        };
-        script.reply(&request, Response::Gathered(page));
-    }
-    script.take_requests();
-    script.break_connection();
-    script.advance_time(Duration::from_millis(100));
-    let check = script.take_request();
-    assert_eq!(check.shard, ShardId::chunk(0));
-
-    script.reply(&check, Response::Gathered(row));
-
-    assert_eq!(script.session.failure(), None);
-}
-
-#[test]
 fn restore_is_detected_although_no_connection_has_reported_its_end() {
     let mut script = Script::open();
     let (take, _) = run_take(&mut script);
@@ -387,7 +364,7 @@ pub fn list_repeated_fences(script: &mut Script, responses: &[Response]) -> Vec<
 fn fences_of_a_successor_are_repeated_only_if_the_servers_still_have_its_open() {
     let shards = Vec::from_iter(create_opened(2).space.shards());
     for (opened, fence_count) in [
-        (create_opened(2), 3),
+        (create_opened(2), 5),
         (Opened { accepts_divergence: true, ..create_opened(2) }, 5),
         (Opened { is_barrier_closed: true, ..create_opened(2) }, 5),
     ] {
@@ -402,22 +379,6 @@ fn fences_of_a_successor_are_repeated_only_if_the_servers_still_have_its_open() 
             let row = ControlResponse::Opened(create_opened(stored_incarnation));
             assert_eq!(list_repeated_fences(&mut script, &[row.into()]), expected_shards);
         }
-    }
-}
-
-#[test]
-fn background_fences_are_repeated_only_if_the_servers_still_have_the_open() {
-    let chunk_shards = [0, 1].map(ShardId::chunk);
-    for (stored_incarnation, expected_shards) in [(2, &chunk_shards[..]), (1, &[])] {
-        let mut script = Script::start(create_options(), create_opened(2));
-        let page = Gathered { incarnation: Incarnation(2), ..Gathered::default() };
-        for request in script.take_requests() {
-            script.reply(&request, Response::Gathered(page.clone()));
-        }
-        assert_eq!(take_fenced_and_read_shards(&mut script), [&chunk_shards[..], &[]]);
-
-        let row = ControlResponse::Opened(create_opened(stored_incarnation));
-        assert_eq!(list_repeated_fences(&mut script, &[row.into()]), expected_shards);
     }
 }
 
@@ -470,11 +431,9 @@ fn fences_of_a_recovery_ask_their_server_for_its_uptime_once() {
 
 #[test]
 fn fences_go_to_a_new_relay_only_if_the_servers_still_have_the_open() {
-    // Both fence five shards at once. An accepted divergence does so with the two chunk shards.
-    let mut default_recovery = create_opened(2);
-    default_recovery.space.tuple_shard_count = 5;
+    let default_recovery = create_opened(2);
     let accepted_divergence = Opened { accepts_divergence: true, ..create_opened(2) };
-    for (opened, row_read_count) in [(default_recovery, 2), (accepted_divergence, 0)] {
+    for (opened, row_read_count) in [(default_recovery, 0), (accepted_divergence, 0)] {
         for (stored_incarnation, expected_count) in [(2, 4), (1, 0)] {
             let mut script = Script::new(create_options());
             let open = script.take_request();

@@ -116,8 +116,8 @@ fn fence_from_a_position_is_repeated_as_a_plain_one_before_the_end_of_an_upgrade
 fn fences_from_a_position_are_repeated_only_if_the_servers_still_have_the_promotion() {
     let (take, page) = run_take(&mut Script::open());
     let get_page = |shard| if shard == take.shard { page.clone() } else { Gathered::default() };
-    let tuple_shards = [0, 1, 2].map(ShardId::tuple);
-    for (stored_incarnation, expected_shards) in [(2, &tuple_shards[..]), (1, &[])] {
+    let shards = Vec::from_iter(create_opened(2).space.shards());
+    for (stored_incarnation, expected_shards) in [(2, &shards[..]), (1, &[])] {
         let mut script = open_standby_with(create_opened(1), get_page);
         script.start_call(create_lock_take());
         script.take_output();
@@ -127,7 +127,7 @@ fn fences_from_a_position_are_repeated_only_if_the_servers_still_have_the_promot
         let fences = script.take_matching(|request| matches!(request, Request::FenceFrom(_)));
         assert_eq!(fences.len(), 3);
         let chunk_shards = [0, 1].map(ShardId::chunk);
-        assert_eq!(take_fenced_and_read_shards(&mut script), [&[], &chunk_shards[..]]);
+        assert_eq!(take_fenced_and_read_shards(&mut script), [&chunk_shards[..], &[]]);
 
         let row = ControlResponse::Opened(create_opened(stored_incarnation));
         let responses = [Response::Gathered(page.clone()), row.into()];
@@ -147,8 +147,7 @@ fn r23_call_during_such_a_promotion_waits_for_the_fences() {
         script.assert_no_request();
         let page = Gathered { incarnation: script.session.incarnation(), ..Gathered::default() };
         fences.iter().for_each(|fence| script.reply(fence, Response::Gathered(page.clone())));
-        let chunk_shards = [0, 1].map(ShardId::chunk);
-        assert_eq!(take_fenced_and_read_shards(&mut script), [&chunk_shards[..], &[]]);
+        script.assert_no_request();
         script.answer_fences(|_| Gathered::default());
         if call == Call::Finish {
             commit_flush(&mut script);

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tuplelog_protocol::control::{ControlRequest, ControlResponse};
-use tuplelog_protocol::ids::{ShardId, ShardKind, SpaceId};
+use tuplelog_protocol::ids::{ShardId, SpaceId};
 use tuplelog_protocol::job::{Assignment, JobState};
 use tuplelog_protocol::message::Refusal;
 use tuplelog_scenarios::{Cluster, Message};
@@ -422,72 +422,6 @@ fn r15_stored_chunk_advances_the_frontier() {
     let worker = cluster.open_process("worker");
     cluster.put_tuple(worker, &make_large_tuple(1));
     assert_eq!((count_tuples(&mut cluster), count_chunks(&mut cluster)), (1, 2));
-}
-
-fn is_chunk_fence(message: &Message) -> bool {
-    is_fence(message) && message.shard.kind == ShardKind::Chunk
-}
-
-#[test]
-fn r46_only_a_large_put_waits_for_the_fence_of_its_chunk_shard() {
-    let mut cluster = Cluster::default();
-    let worker = cluster.open_process("worker");
-    run_step(&mut cluster, worker, 1);
-    cluster.crash_client(worker);
-    cluster.hold_messages(is_chunk_fence);
-
-    let worker = cluster.open_process("worker");
-    (1..3).for_each(|step| run_step(&mut cluster, worker, step));
-    cluster.start_call(worker, make_put(tuplelog_protocol::tuple!["large", vec![0u8; 1 << 20]]));
-
-    assert_eq!(count_chunks(&mut cluster), 0);
-    let fences = cluster.stop_holding();
-    let completes_put = |fence: &Message| {
-        cluster.deliver_message(fence);
-        cluster.poll_output(worker).is_some()
-    };
-    assert_eq!(fences.iter().map(completes_put).filter(|is_complete| *is_complete).count(), 1);
-}
-
-#[test]
-fn r46_large_put_does_not_wait_for_the_fence_of_another_chunk_shard() {
-    let completes_put = |held_number: &_| {
-        let (mut cluster, held_shard) = (Cluster::default(), ShardId::chunk(*held_number));
-        let worker = cluster.open_process("worker");
-        cluster.crash_client(worker);
-        cluster.hold_messages(move |message| is_fence(message) && message.shard == held_shard);
-        let worker = cluster.open_process("worker");
-        cluster
-            .start_call(worker, make_put(tuplelog_protocol::tuple!["large", vec![0u8; 1 << 19]]));
-        cluster.poll_output(worker).is_some()
-    };
-    assert_eq!((0..2).filter(completes_put).count(), 1);
-}
-
-#[test]
-fn r46_chunks_that_follow_the_read_of_their_rows_do_not_leak() {
-    // With two late chunks, the successor does not know that it repeats the put.
-    for late_shard_count in [1, 2] {
-        let mut cluster = Cluster::default();
-        let worker = cluster.open_process("worker");
-        cluster.hold_messages(move |message| {
-            is_chunk_store(message) && message.shard.number < late_shard_count
-        });
-        cluster.start_call(worker, make_put(make_large_tuple(1)));
-        let late_stores = cluster.stop_holding();
-        cluster.crash_client(worker);
-        cluster.hold_messages(is_chunk_fence);
-        let worker = cluster.open_process("worker");
-        cluster.start_call(worker, make_put(make_large_tuple(1)));
-        let fences = cluster.stop_holding();
-
-        cluster.deliver_messages(&late_stores);
-        cluster.deliver_messages(&fences);
-
-        assert_eq!(cluster.poll_output(worker), Some(Ok(CallOutput::Done)));
-        assert_eq!((count_tuples(&mut cluster), count_chunks(&mut cluster)), (1, 2));
-        assert!(cluster.take_tuple(worker, &large_template()) == make_large_tuple(1));
-    }
 }
 
 #[test]
