@@ -88,3 +88,8 @@ All of it took 824 core-hours. About 200 went to errors of my scripts, of which 
 | 5 TB | It needs step 1, and about 600 core-hours. | |
 
 All builds after 0.11.0 fenced the chunk shards in the background, which [was withdrawn](bugs/background-chunk-fence-diverges.md) after these runs. So the release can recover more slowly.
+
+## The release, with all fences
+
+The question for separate machines: what do the fences of the chunk shards cost in step 1, and which figures hold for the final code? It needs the cluster of the last runs, 80 servers of 6 cores and 80 worker
+machines, because a smaller one does not carry the rate. The script is first tried on ten small machines. Steps 3 and 4 stay off separate machines unless step 1 holds.
