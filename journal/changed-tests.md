@@ -393,13 +393,15 @@ consecutive ids of the model, for which `rank_load` orders the servers in almost
 
 # Tests that changed after 81579a27
 
+The background fences of the chunk shards caused three of these changes. They [were withdrawn](bugs/background-chunk-fence-diverges.md), with their five tests.
+
 ## Restored
 
 | Test | What was lost | Now |
 |---|---|---|
-| `fences_go_to_a_new_relay…` | It ran only with `accepts_divergence`, since three tuple shards are too few for a relay. | The default recovery runs too, with five tuple shards, so four fences are relayed as before. Its two row reads are counted. |
-| `fences_of_a_successor_are_repeated…` | It counted three fences instead of five, and discarded the row reads. | It compares the shards of the fences and of the row reads, also with `accepts_divergence` and a closed barrier, which have five fences. `background_fences_are_repeated…` has the other two fences of the default recovery. |
-| `r23_call_during_such_a_promotion…` | It accepted any `Fence` where it had accepted no request. | It requires one fence for each chunk shard, and nothing else. |
+| `fences_go_to_a_new_relay…` | It ran only with `accepts_divergence`, since three tuple shards are too few for a relay. | The default recovery runs too, and relays four fences as before. |
+| `fences_of_a_successor_are_repeated…` | It counted three fences instead of five, and discarded the row reads. | It requires a fence of each of the five shards and nothing else, also with `accepts_divergence` and a closed barrier. |
+| `r23_call_during_such_a_promotion…` | It accepted any `Fence` where it had accepted no request. | It accepts no request again. |
 | The fixed seeds | All servers had the newest active version, so no heartbeat lacked the ages of its renewals. | The seeds of six classes also run with `simulate_unfinished_upgrade`. That takes no random draw, so the other runs are unchanged. The two stability seeds run only with the newest version, and no simulated server refuses a request as `Unsupported`. |
 
 ## New tests that had never been seen to fail
@@ -414,7 +416,6 @@ These parts failed none of the tests that were run. Each now has a test that fai
 |---|---|
 | A `FenceFrom` waits for the check of its connection. | `fences_from_a_position_are_repeated…` |
 | A closed barrier awaits the fences of the chunk shards. | `fences_of_a_successor_are_repeated…` |
-| A large put waits only for the fences of its own chunk shards. | `r46_large_put_does_not_wait…` |
 | A large put connects to its tuple shard during its upload. | `connection_of_a_large_put…` |
 | The session sends a mandatory fetch to any replica. Only the router was tested. | `fetch_that_a_lagging_replica…` |
 | A worker is heard from the arrival of its renewal. | `original_is_heard_for_the_heartbeat_timeout…` |

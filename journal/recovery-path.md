@@ -29,7 +29,7 @@ and a round trip of 30 ms, which a TUN device added to the loopback because the 
 | A server relays each renewal with its age. | A worker is still silent for the whole lease. An age counts for at most 0.5 s, since a paused server has unread renewals. Whether a worker *is heard* still goes by the arrival. | The last detection took 10.03, 10.32, 10.20 and 10.10 s, against 10.29, 10.20, 10.42 and 10.11 s, with 24 lost workers. That is within the noise; see below. |
 | No period is skipped after 512 KiB of log, and four times the checkpoint. | The period itself is unchanged, so the cost is that of a job without overload. | A scripted test. 1 KiB calls at 15 a second reach the bound after 45 s, so the saturated run on one machine is unaffected. |
 | The answer to a fence starts at the restored checkpoint. | The logged fence is the same. | A scenario counts the determinants. |
-| Chunk rows are read, and their fences follow in the background. | R46. | Scenarios. No gain on idle servers, where a commit is as fast as a read. |
+| Chunk rows are read, and their fences follow in the background. | R46, which was wrong. **[Withdrawn](bugs/background-chunk-fence-diverges.md).** | Scenarios. No gain on idle servers, where a commit is as fast as a read. |
 | Connections open during the ping and the frontier report, relays connect to their group at the start of a job, and a worker does not wait for a seed. | An open connection is still verified before its first write. | At 30 ms, the median from the open to the first new call took 0.10, 0.10 and 0.17 s, against 0.19, 0.21 and 0.18 s. The claim, the fences and the last worker showed no gain. Seeds were not measured. |
 | A fetch prefers the replicas on servers that lead some shard. | It chooses only the first attempt, and only if three in four servers lead. | With standbys, 40 KiB tuples and 10 ms, the last replay ended after 1.65, 1.75 and 1.69 s instead of 2.35, 2.12 and 2.21 s, and the last first call after 2.43, 2.22 and 2.23 s instead of 2.52, 2.45 and 2.37 s. |
 
@@ -58,10 +58,10 @@ The last five of the second run were on one machine, of whose processor time the
 | Do not wait for them at all | Every interrupted large put would be unknown. A changed program would then not diverge there, and would leak its chunks. |
 | Wait only before the first new call | That call is the end of the recovery. |
 | The leader answers a fence before its commit | A change of the leader loses the fence unnoticed. |
-| Read the row, fence later, and let a put wait for its own shards (chosen) | A read needs only heartbeats, which never wait behind data. It adds one small request for each chunk shard. |
+| Read the row, fence later, and let a put wait for its own shards (chosen, and then withdrawn) | A read needs only heartbeats, which never wait behind data. It adds one small request for each chunk shard. |
 
-**Its cost.** An earlier incarnation that still runs can store chunks between the read and the fence. The same put reuses or frees them. If the successor puts other bytes, through a nondeterministic program or reducer,
-they stay until the space is deleted, and another call is reported as a `Divergence` only by the next recovery. A resume, several streams and an accepted divergence still await all fences.
+**Why it was withdrawn.** An earlier incarnation that still ran could store chunks between the read and the fence. I judged that harmless, since the same put reuses or frees them.
+But the successor need not repeat a put that no one has confirmed, and the next recovery then reported [a false `Divergence`](bugs/background-chunk-fence-diverges.md). A recovery awaits those fences again.
 
 A wrong guess: that this would remove the slowest chunk shard from the last recovery. Workers pile up at a slow shard, so some of the lost ones were in a put to it, and must repeat that.
 
@@ -76,5 +76,3 @@ A wrong guess: that this would remove the slowest chunk shard from the last reco
 | Answer a frontier put from its rows, as a standby does | 2 round trips | The last workers are those whose put is incomplete. |
 | Hold a promotion until the last renewal is 1.8 s old | up to 0.15 s of backoff | The refusal is specified by tests of safety. |
 | Connect during the lease | 4 round trips | A cold standby runs no code of the program. |
-
-The background fences of the chunk shards (R46) [were withdrawn](bugs/background-chunk-fence-diverges.md).

@@ -4,11 +4,14 @@
 
 **How it showed.** A fenced incarnation got `Divergence` instead of `Fenced`.
 
-**Cause.** [Recoveries fenced the chunk shards in the background](../recovery-path.md), as rule R46. So a replaced incarnation could still store a chunk after its successor had opened. A later incarnation read that row as a logged call,
-and made another call there. That is inferred from the code and the sequence of the harness. The weakness was known, and wrongly judged harmless.
+**Cause.** [Recoveries fenced the chunk shards in the background](../recovery-path.md), as rule R46. So a replaced incarnation could still store a chunk after its successor had opened. Its put failed as `Fenced` on the tuple shard, but the row of the chunk shard kept it.
+The next incarnation took that row for its frontier (R15), made another call there, and reported a divergence before it sent anything. That hits the current incarnation of a right program too, if it takes another branch than the replaced one. The weakness was known, and wrongly judged harmless.
 
-**Fix.** The open awaits the fences of the chunk shards again, as in 0.11.0. The five tests of the background fences are deleted, and the others expect the earlier order. The code with which a put adopts a background fence, and `unfenced_shards`, remain and never act; they should be deleted.
+**Fix.** The open awaits the fence of every shard whose row can have a call, as in 0.11.0. The code with which a put adopted a background fence is deleted, with five tests.
+A model that reviewed the withdrawal found that two remnants still acted: the check for a restored backup ignored the incarnation in the row of a chunk shard, and a frontier put sent discards to shards without its chunks. Both are as in 0.11.0 again.
+Only the fences of the checkpoint shards stay in the background, and follow the other fences.
 
 **Cost.** A recovery waits for the slowest chunk shard again. That was not measured: all [runs at the full rate](../full-rate.md) after 0.11.0 had the background fences.
 
-**Test.** `recovery_does_not_wait_for_the_fences_of_checkpoint_shards`, and `check_zombies` in the fault harness.
+**Test.** `r15_replaced_incarnation_records_no_put_after_its_successor_has_opened` delays the fence of each shard in turn, and gives the `Divergence` with the background fences.
+`backup_that_lacks_the_fence_of_a_chunk_shard_is_detected` has the first remnant. `check_zombies` in the fault harness depends on timing.

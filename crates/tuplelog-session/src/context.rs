@@ -29,7 +29,7 @@ pub(crate) enum Purpose {
     Open,
     Promote,
     Gather,
-    /// A fence of a chunk or checkpoint shard that nothing awaits. Its answer is dropped.
+    /// A fence of a checkpoint shard, which nothing awaits. Its answer is dropped.
     BackgroundFence,
     Step(StepRequest),
     Watch {
@@ -86,8 +86,6 @@ pub(crate) enum StepRequest {
     Chunk {
         length: usize,
     },
-    /// A background fence that the chunks of the step wait for.
-    Fence,
     /// Waits until a tuple shard gives the chunks a higher priority.
     Demand,
     /// Waits until the capacity for all chunks is reserved.
@@ -311,20 +309,6 @@ impl Context {
         self.pending.extend(ids.into_iter().zip(shards).map(|(id, &shard)| {
             (id, PendingRequest { shard, purpose: create_purpose(), unanswered_since, sequence })
         }));
-    }
-
-    /// Makes the unanswered background fences of the selected shards requests of the current step, and returns
-    /// their number.
-    pub fn adopt_background_fences(&mut self, is_selected: impl Fn(ShardId) -> bool) -> usize {
-        let mut count = 0;
-        for request in self.pending.values_mut() {
-            if request.is_background_fence() && is_selected(request.shard) {
-                request.purpose = Purpose::Step(StepRequest::Fence);
-                request.unanswered_since = Some(self.now);
-                count += 1;
-            }
-        }
-        count
     }
 
     pub fn send_control(&mut self, request: ControlRequest, purpose: Purpose) {

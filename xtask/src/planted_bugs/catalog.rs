@@ -358,7 +358,7 @@ pub const PLANTED_BUGS: &[PlantedBug] = &[
         class: Features,
         substitutions: &[Substitution {
             path: "crates/tuplelog-session/src/execution/live.rs",
-            original: "self.plan_discards(&upload, &tuples, &reached_shards);",
+            original: "self.discard_earlier_chunks(context, &tuples, &reached_shards);",
             replacement: "",
         }],
     },

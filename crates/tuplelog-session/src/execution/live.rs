@@ -53,10 +53,6 @@ pub(crate) struct LiveStep {
     reached_shards: Option<Vec<ShardId>>,
     phase: Option<Box<StepPhase>>,
     pending_part_count: usize,
-    /// The unanswered fences of the chunk shards of a put, which sends nothing before them.
-    pending_fence_count: usize,
-    /// The requests that then free the earlier chunks of a frontier put.
-    unsent_discards: Vec<(ShardId, DiscardChunks)>,
     determinants: Routed<Determinant>,
 }
 
@@ -78,8 +74,6 @@ impl LiveStep {
             reached_shards,
             phase: None,
             pending_part_count: 0,
-            pending_fence_count: 0,
-            unsent_discards: Vec::new(),
             determinants: Routed::new(),
         };
         match step {
@@ -131,8 +125,8 @@ impl LiveStep {
         let CallHeader { process, sequence, .. } = self.header;
         let incarnation =
             if self.reached_shards.is_some() { self.header.incarnation } else { Incarnation(0) };
-        let is_frontier_call = self.reached_shards.is_some();
         let reached_shards = self.reached_shards.take().unwrap_or_default();
+        self.discard_earlier_chunks(context, &tuples, &reached_shards);
         let mut upload = Upload::default();
         let encode = |(index, (shard, planned)): (u32, (ShardId, PlannedTuple))| {
             let (length, digest, segments) = match planned.storage {
@@ -152,47 +146,36 @@ impl LiveStep {
             (shard, NewTuple { key: planned.key, body })
         };
         let tuples: Routed<_> = (0..).zip(tuples).map(encode).collect();
-        if is_frontier_call {
-            self.plan_discards(&upload, &tuples, &reached_shards);
-        }
         let length = tuples.iter().map(|(_, tuple)| tuple.body.get_length()).sum();
         let priorities = context.freed_capacity.claim_for_put(length, tuples.len() as u64);
-        if upload.is_complete() && self.unsent_discards.is_empty() {
+        if upload.is_complete() && self.pending_part_count == 0 {
             context.router.set_claim(context.now, Claim { priorities, unreserved_bytes: 0 });
             self.send_keyed_parts(context, tuples, selectors);
         } else {
-            self.pending_fence_count = context.adopt_background_fences(|shard| {
-                let discard_shards = self.unsent_discards.iter().map(|(shard, _)| *shard);
-                upload.list_shards().chain(discard_shards).any(|other| other == shard)
-            });
-            let waiting_shards = upload.list_shards().filter(|_| self.pending_fence_count > 0);
-            for shard in tuples.iter().map(|(shard, _)| *shard).chain(waiting_shards) {
-                context.expect_request(shard);
-            }
+            tuples.iter().for_each(|(shard, _)| context.expect_request(*shard));
             upload.set_priorities(priorities);
             self.phase = Some(Box::new(StepPhase::Upload { upload, tuples, selectors }));
         }
     }
 
-    /// The discards precede every part. Once a tuple shard has one, no later incarnation would send them.
-    ///
-    /// An earlier incarnation may have stored a chunk after the row of its shard was read. The incarnation is not
-    /// part of the location of a chunk, so `upload` has that shard too.
-    fn plan_discards(
+    /// This precedes every part. Once a tuple shard has one, no later incarnation would do it.
+    fn discard_earlier_chunks(
         &mut self,
-        upload: &Upload,
-        tuples: &[(ShardId, NewTuple)],
+        context: &mut Context,
+        tuples: &[(ShardId, PlannedTuple)],
         reached_shards: &[ShardId],
     ) {
-        let missing = (0..).zip(tuples).filter(|(_, (shard, _))| !reached_shards.contains(shard));
-        let indexes: Vec<u32> = missing.map(|(index, _)| index).collect();
-        if indexes.is_empty() {
-            return;
+        for &chunk_shard in reached_shards.iter().filter(|shard| shard.kind == ShardKind::Chunk) {
+            let missing =
+                (0..).zip(tuples).filter(|(_, (shard, _))| !reached_shards.contains(shard));
+            let indexes: Vec<u32> = missing.map(|(index, _)| index).collect();
+            if !indexes.is_empty() {
+                self.pending_part_count += 1;
+                let request =
+                    Request::DiscardChunks(DiscardChunks { header: self.header, indexes });
+                context.send(chunk_shard, request, Purpose::Step(StepRequest::Part));
+            }
         }
-        let reached = reached_shards.iter().copied().filter(|shard| shard.kind == ShardKind::Chunk);
-        let shards = BTreeSet::from_iter(reached.chain(upload.list_shards()));
-        let discard = DiscardChunks { header: self.header, indexes };
-        self.unsent_discards.extend(shards.into_iter().map(|shard| (shard, discard.clone())));
     }
 
     fn start_keyed(
@@ -270,7 +253,6 @@ impl LiveStep {
         match (request, self.phase.as_deref_mut(), response) {
             (StepRequest::Part, _, Response::Done) => self.pending_part_count -= 1,
             (StepRequest::Revocation, _, Response::Done) => {}
-            (StepRequest::Fence, _, Response::Gathered(_)) => self.pending_fence_count -= 1,
             (StepRequest::Part, _, Response::Determinants(determinants)) => {
                 self.pending_part_count -= 1;
                 self.phase.take_if(|phase| matches!(**phase, StepPhase::Wait { .. }));
@@ -312,13 +294,6 @@ impl LiveStep {
         context: &mut Context,
         watches: &mut Watches,
     ) -> Result<Option<Routed<Determinant>>, Error> {
-        if self.pending_fence_count > 0 {
-            return Ok(None);
-        }
-        for (shard, discard) in self.unsent_discards.drain(..) {
-            self.pending_part_count += 1;
-            context.send(shard, Request::DiscardChunks(discard), Purpose::Step(StepRequest::Part));
-        }
         self.get_upload().map_or(Ok(()), |upload| upload.fill_window(context))?;
         self.advance_phase(context, watches);
         if self.phase.is_some() || self.pending_part_count > 0 {

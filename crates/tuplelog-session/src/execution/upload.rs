@@ -91,14 +91,6 @@ impl Upload {
         });
     }
 
-    /// Iterates over the shards of the queued values. It may repeat one.
-    pub fn list_shards(&self) -> impl Iterator<Item = ShardId> {
-        self.unsent.iter().flat_map(|UnsentValue { value, .. }| {
-            let chunks = value.locate_chunks(ShardKind::Chunk).take(value.shard_count as usize);
-            chunks.map(|(shard, _)| shard)
-        })
-    }
-
     /// Starts the claim of the queued chunks.
     pub fn set_priorities(&mut self, priorities: PerResource<Priority>) {
         let length = self.unsent.iter().map(|unsent| unsent.value.length).sum();

@@ -67,8 +67,8 @@ pub(crate) struct Gather {
     round: Round,
     /// The shards that the second round of a read-only replay reads.
     tuple_shards: Vec<ShardId>,
-    /// The shards that are fenced once the log is complete.
-    background_shards: Vec<ShardId>,
+    /// They are fenced once the log is complete.
+    checkpoint_shards: Vec<ShardId>,
     pending_count: usize,
     kept_payload_bytes: usize,
     /// What the log has of the call at the restore point.
@@ -93,7 +93,7 @@ impl Gather {
             trim_point,
             round: if context.is_read_only() { Round::ReadRows } else { Round::Fence(fence) },
             tuple_shards: Vec::new(),
-            background_shards: Vec::new(),
+            checkpoint_shards: Vec::new(),
             pending_count: 0,
             kept_payload_bytes: 0,
             part_counts: CallPartCounts::default(),
@@ -111,20 +111,19 @@ impl Gather {
                     ShardKind::Checkpoint | ShardKind::Control => false,
                 };
                 let shards = Vec::from_iter(opened.space.shards().filter(has_needed_row));
-                gather.request_rows(context, &shards);
+                let request = ForwardableRequest::Gather { process, start: END_OF_LOG };
+                gather.request_pages(context, &shards, &request);
             }
         }
         gather
     }
 
-    /// The fences of the chunk shards are awaited too, or an earlier incarnation could still record a put there.
+    /// Every shard whose row can have a call is awaited. A replaced incarnation could otherwise record a put on a
+    /// chunk shard after this one has read the row, and the next recovery would replay that put (R15).
     fn send_fences(&mut self, context: &mut Context, opened: &Opened, fence: Fence) {
-        let (awaited_shards, background_shards): (Vec<_>, Vec<_>) =
-            opened.space.shards().partition(|shard| match shard.kind {
-                ShardKind::Tuple | ShardKind::Control | ShardKind::Chunk => true,
-                // Its row has no call (R4), and its fence frees only chunks of earlier incarnations (R5).
-                ShardKind::Checkpoint => false,
-            });
+        // The row of a checkpoint shard has no call (R4), and its fence frees only chunks of earlier incarnations (R5).
+        let (checkpoint_shards, awaited_shards): (Vec<_>, Vec<_>) =
+            opened.space.shards().partition(|shard| shard.kind == ShardKind::Checkpoint);
         // The log before a peer checkpoint can be ten times as long as the replay, and has payloads.
         let has_unneeded_log = self.log.restore_point.sequence > self.trim_point.sequence;
         let (shortened_shards, other_shards): (Vec<_>, Vec<_>) = (awaited_shards.into_iter())
@@ -132,7 +131,7 @@ impl Gather {
         let request = ForwardableRequest::FenceFrom(Box::new((fence, self.get_first_position())));
         self.request_pages(context, &shortened_shards, &request);
         self.request_pages(context, &other_shards, &ForwardableRequest::Fence(fence));
-        self.background_shards = background_shards;
+        self.checkpoint_shards = checkpoint_shards;
     }
 
     pub fn is_complete(&self) -> bool {
@@ -181,13 +180,13 @@ impl Gather {
             return Err(reject_response(shard, "a session row"));
         };
         self.pending_count -= 1;
-        self.check_untrimmed(context, shard, &page)?;
+        self.check_untrimmed(context, &page)?;
         match self.round {
             Round::Fence(fence) => {
                 self.log.rows.insert(shard, page.last_call);
                 self.add_page(context, shard, page, END_OF_LOG.sequence);
                 if self.is_complete() {
-                    context.send_background_fences(&self.background_shards, fence);
+                    context.send_background_fences(&self.checkpoint_shards, fence);
                 }
             }
             Round::ReadRows => self.add_row(context, shard, page.last_call),
@@ -198,21 +197,13 @@ impl Gather {
 
     /// Only a fence is refused for an old incarnation. A later page is answered whatever has
     /// happened since, and its row tells whether determinants may be missing from it.
-    fn check_untrimmed(
-        &self,
-        context: &Context,
-        shard: ShardId,
-        page: &Gathered,
-    ) -> Result<(), Error> {
+    fn check_untrimmed(&self, context: &Context, page: &Gathered) -> Result<(), Error> {
         match self.round {
             Round::Fence(_) if page.incarnation > context.incarnation => {
                 Err(context.convert_refusal(Refusal::Fenced { current: page.incarnation }))
             }
             // The fence created a row, and only the end of the process removes it.
-            Round::Fence(_)
-                if page.incarnation < context.incarnation
-                    && !self.background_shards.contains(&shard) =>
-            {
+            Round::Fence(_) if page.incarnation < context.incarnation => {
                 Err(context.convert_refusal(Refusal::Finished))
             }
             _ if page.checkpoint.sequence > self.log.restore_point.sequence => {
@@ -264,11 +255,6 @@ impl Gather {
             // The first page of a `Fence` starts at the trim point, which may be much earlier.
             self.request_page(context, shard, start.max(self.get_first_position()));
         }
-    }
-
-    fn request_rows(&mut self, context: &mut Context, shards: &[ShardId]) {
-        let request = ForwardableRequest::Gather { process: context.process, start: END_OF_LOG };
-        self.request_pages(context, shards, &request);
     }
 
     fn request_pages(

@@ -42,12 +42,10 @@ const MAX_CLOCK_RATE_RATIO: f64 = 1.01;
 #[derive(Clone, Default)]
 struct AcknowledgedCall {
     sequence: Sequence,
-    /// The lowest incarnation that the rows of those shards can have, except those of `unfenced_shards`.
+    /// The lowest incarnation that the rows of those shards can have.
     incarnation: Incarnation,
     /// Each shard with the number of its determinants. A row has the call as soon as it blocks.
     determinant_counts: Vec<(ShardId, usize)>,
-    /// The chunk shards whose rows were only gathered, so that their fences may still be on their way.
-    unfenced_shards: Vec<ShardId>,
 }
 
 impl AcknowledgedCall {
@@ -152,9 +150,7 @@ impl Context {
         if sequence > call.sequence {
             (call.sequence, call.incarnation) = (sequence, self.incarnation);
             call.determinant_counts.clear();
-            call.unfenced_shards.clear();
         }
-        call.unfenced_shards.retain(|other| *other != shard);
         let count = match response {
             Response::Determinants(determinants) => determinants.len(),
             Response::Attempted(result) => usize::from(result.determinant.is_some()),
@@ -189,13 +185,11 @@ impl Context {
     pub fn record_gathered_log(&mut self, log: &GatheredLog) {
         let sequence = log.rows.values().map(|row| row.sequence).max().unwrap_or_default();
         let rows = log.rows.iter().filter(|(_, row)| row.sequence == sequence && sequence.0 > 0);
-        let shards = rows.clone().map(|(shard, _)| *shard);
         let get_count = |shard| log.row_determinant_counts.get(shard).copied().unwrap_or(0);
         self.rollback_detector.last_call = AcknowledgedCall {
             sequence,
             incarnation: if self.is_read_only() { Incarnation(0) } else { self.incarnation },
             determinant_counts: rows.map(|(shard, _)| (*shard, get_count(shard))).collect(),
-            unfenced_shards: shards.filter(|shard| shard.kind == ShardKind::Chunk).collect(),
         };
     }
 
@@ -290,12 +284,8 @@ impl Context {
         let detector = &mut self.rollback_detector;
         let is_continuous = detector.last_sender.is_some_and(|store| detector.is_verified(store));
         let check = detector.check.as_mut().expect("a check outlasts its requests");
-        let AcknowledgedCall {
-            sequence,
-            incarnation,
-            ref mut determinant_counts,
-            ref unfenced_shards,
-        } = check.unconfirmed;
+        let AcknowledgedCall { sequence, incarnation, ref mut determinant_counts } =
+            check.unconfirmed;
         let index = determinant_counts.iter().position(|(other, _)| *other == shard);
         let index = index.expect("a shard has one request until it has confirmed its part");
         let has_call = match response {
@@ -313,7 +303,7 @@ impl Context {
                 }
                 is_complete
                     && page.last_call.sequence >= sequence
-                    && (page.incarnation >= incarnation || unfenced_shards.contains(&shard))
+                    && page.incarnation >= incarnation
             }
             response => {
                 let ControlResponse::Opened(row) = expect_control(response)? else {

@@ -16,8 +16,7 @@ use tuplelog_session::{Call, Durability, Endpoint, Error, Event};
 
 use crate::payloads::accept_chunks;
 use crate::script::{
-    SERVER, Script, Sent, create_opened, create_options, create_take, inline, is_fence_or_row_read,
-    is_report,
+    SERVER, Script, Sent, create_opened, create_options, create_take, inline, is_report,
 };
 
 pub fn create_lock_take() -> Call {
@@ -193,6 +192,26 @@ fn backup_that_lacks_a_replayed_call_or_the_open_is_detected() {
 }
 
 #[test]
+fn backup_that_lacks_the_fence_of_a_chunk_shard_is_detected() {
+    let (_, page) = run_take(&mut Script::open());
+    let row = Gathered { determinants: Vec::new(), ..page };
+    let mut script = Script::start(create_options(), create_opened(2));
+    script.answer_fences(|shard| match shard == ShardId::chunk(0) {
+        true => row.clone(),
+        false => Gathered::default(),
+    });
+    script.break_connection();
+    script.start_call(create_lock_take());
+    script.advance_time(Duration::from_millis(100));
+    let check = script.take_request();
+    assert_eq!(check.shard, ShardId::chunk(0));
+
+    script.reply(&check, Response::Gathered(row));
+
+    script.assert_restore_detected();
+}
+
+#[test]
 fn restore_is_detected_although_no_connection_has_reported_its_end() {
     let mut script = Script::open();
     let (take, _) = run_take(&mut script);
@@ -334,13 +353,11 @@ fn take_is_revoked_on_a_new_leader_although_the_old_one_is_silent() {
     assert!(matches!(script.take_request().request, Request::Revoke(_)));
 }
 
-/// Returns the shards of the new fences, and those of the other new requests, which must be row reads.
-pub fn take_fenced_and_read_shards(script: &mut Script) -> [Vec<ShardId>; 2] {
+/// Returns the shards of the new requests, which must be plain fences.
+pub fn take_fenced_shards(script: &mut Script) -> Vec<ShardId> {
     let requests = script.take_requests();
-    assert!(requests.iter().all(|sent| is_fence_or_row_read(&sent.request)), "{requests:?}");
-    let (reads, fences): (Vec<_>, Vec<_>) =
-        requests.into_iter().partition(|sent| matches!(sent.request, Request::Gather { .. }));
-    [fences, reads].map(|requests| requests.iter().map(|sent| sent.shard).collect())
+    assert!(requests.iter().all(|sent| matches!(sent.request, Request::Fence(_))), "{requests:?}");
+    requests.iter().map(|sent| sent.shard).collect()
 }
 
 /// Breaks the connection, answers its check with `responses`, and returns the shards that are fenced again.
@@ -363,18 +380,17 @@ pub fn list_repeated_fences(script: &mut Script, responses: &[Response]) -> Vec<
 #[test]
 fn fences_of_a_successor_are_repeated_only_if_the_servers_still_have_its_open() {
     let shards = Vec::from_iter(create_opened(2).space.shards());
-    for (opened, fence_count) in [
-        (create_opened(2), 5),
-        (Opened { accepts_divergence: true, ..create_opened(2) }, 5),
-        (Opened { is_barrier_closed: true, ..create_opened(2) }, 5),
+    for opened in [
+        create_opened(2),
+        Opened { accepts_divergence: true, ..create_opened(2) },
+        Opened { is_barrier_closed: true, ..create_opened(2) },
     ] {
-        let (fenced_shards, read_shards) = shards.split_at(fence_count);
-        for (stored_incarnation, expected_shards) in [(2, fenced_shards), (1, &[])] {
+        for (stored_incarnation, expected_shards) in [(2, &shards[..]), (1, &[])] {
             let mut script = Script::start(create_options(), opened.clone());
             let barrier_waits =
                 script.take_matching(|request| matches!(request, Request::Control(_)));
             assert_eq!(barrier_waits.len(), usize::from(opened.is_barrier_closed));
-            assert_eq!(take_fenced_and_read_shards(&mut script), [fenced_shards, read_shards]);
+            assert_eq!(take_fenced_shards(&mut script), shards);
 
             let row = ControlResponse::Opened(create_opened(stored_incarnation));
             assert_eq!(list_repeated_fences(&mut script, &[row.into()]), expected_shards);
@@ -433,7 +449,7 @@ fn fences_of_a_recovery_ask_their_server_for_its_uptime_once() {
 fn fences_go_to_a_new_relay_only_if_the_servers_still_have_the_open() {
     let default_recovery = create_opened(2);
     let accepted_divergence = Opened { accepts_divergence: true, ..create_opened(2) };
-    for (opened, row_read_count) in [(default_recovery, 0), (accepted_divergence, 0)] {
+    for opened in [default_recovery, accepted_divergence] {
         for (stored_incarnation, expected_count) in [(2, 4), (1, 0)] {
             let mut script = Script::new(create_options());
             let open = script.take_request();
@@ -447,8 +463,6 @@ fn fences_go_to_a_new_relay_only_if_the_servers_still_have_the_open() {
             script.session.handle_message(script.now, SERVER, announcement);
             script.break_connection();
             script.reply(&open, ControlResponse::Opened(opened.clone()).into());
-            let reads = script.take_matching(|request| matches!(request, Request::Gather { .. }));
-            assert_eq!(reads.len(), row_read_count);
             let check = script.take_request();
 
             script.reply(&check, ControlResponse::Opened(create_opened(stored_incarnation)).into());

@@ -180,12 +180,12 @@ impl Script {
         Self::open_with(create_options(), create_opened(1))
     }
 
-    /// Answers each fence and each read of a row with the page that `get_page` returns, then the background
-    /// fences likewise, and then the frontier report.
+    /// Answers each fence with the page that `get_page` returns, then the background fences likewise, and then
+    /// the frontier report.
     pub fn answer_fences(&mut self, get_page: impl Fn(ShardId) -> Gathered) {
         let incarnation = self.session.incarnation();
         for _ in 0..2 {
-            for fence in self.take_matching(is_fence_or_row_read) {
+            for fence in self.take_matching(is_fence) {
                 let page = Gathered { incarnation, ..get_page(fence.shard) };
                 self.reply(&fence, Response::Gathered(page));
             }
@@ -315,11 +315,8 @@ impl Script {
     }
 }
 
-pub fn is_fence_or_row_read(request: &Request) -> bool {
-    match request {
-        Request::Gather { start, .. } => start.sequence.0 == u64::MAX,
-        request => matches!(request, Request::Fence(_) | Request::FenceFrom(_)),
-    }
+fn is_fence(request: &Request) -> bool {
+    matches!(request, Request::Fence(_) | Request::FenceFrom(_))
 }
 
 pub fn is_report(request: &Request) -> bool {

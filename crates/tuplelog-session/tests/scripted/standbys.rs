@@ -11,9 +11,7 @@ use tuplelog_protocol::tuple;
 use tuplelog_session::{Call, Durability, Event, SessionOptions};
 
 use crate::finishes::commit_flush;
-use crate::rollback::{
-    create_lock_take, list_repeated_fences, run_take, take_fenced_and_read_shards,
-};
+use crate::rollback::{create_lock_take, list_repeated_fences, run_take, take_fenced_shards};
 use crate::script::{PROCESS, Script, Sent, create_opened, create_options};
 
 /// Opens a standby with an empty log.
@@ -127,7 +125,7 @@ fn fences_from_a_position_are_repeated_only_if_the_servers_still_have_the_promot
         let fences = script.take_matching(|request| matches!(request, Request::FenceFrom(_)));
         assert_eq!(fences.len(), 3);
         let chunk_shards = [0, 1].map(ShardId::chunk);
-        assert_eq!(take_fenced_and_read_shards(&mut script), [&chunk_shards[..], &[]]);
+        assert_eq!(take_fenced_shards(&mut script), chunk_shards);
 
         let row = ControlResponse::Opened(create_opened(stored_incarnation));
         let responses = [Response::Gathered(page.clone()), row.into()];

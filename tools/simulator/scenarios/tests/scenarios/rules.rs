@@ -425,6 +425,37 @@ fn r15_stored_chunk_advances_the_frontier() {
 }
 
 #[test]
+fn r15_replaced_incarnation_records_no_put_after_its_successor_has_opened() {
+    let shards = Cluster::default().list_shards();
+    for delayed_shard in shards.into_iter().filter(|shard| *shard != ShardId::CONTROL) {
+        let mut cluster = Cluster::default();
+        let first = cluster.open_process("worker");
+        cluster.hold_messages(move |message| is_fence(message) && message.shard == delayed_shard);
+        let second = cluster.start_open("worker");
+        let mut fences = cluster.stop_holding();
+        // The fence is delayed beyond the put of `first`, unless the open waits for it.
+        let event = cluster.poll_event(second).or_else(|| {
+            cluster.deliver_messages(&std::mem::take(&mut fences));
+            cluster.poll_event(second)
+        });
+        assert!(matches!(event, Some(Event::Opened { .. })), "{delayed_shard}: {event:?}");
+
+        let result = cluster.run_call(first, make_put(make_large_tuple(1)));
+        assert!(matches!(result, Err(Error::Fenced { .. })), "{delayed_shard}: {result:?}");
+        for fence in &fences {
+            cluster.deliver_message(fence);
+        }
+
+        // Both would replay a recorded put, and report their own call as a divergence.
+        let [third, fourth] = [(); 2].map(|()| cluster.open_process("worker"));
+        let result = cluster.run_call(third, make_put(make_item(1)));
+        assert!(matches!(result, Err(Error::Fenced { .. })), "{delayed_shard}: {result:?}");
+        cluster.put_tuple(fourth, &make_item(1));
+        assert_eq!((count_tuples(&mut cluster), count_chunks(&mut cluster)), (1, 0));
+    }
+}
+
+#[test]
 fn r16_read_all_logs_its_empty_parts() {
     let mut cluster = Cluster::default();
     let (producer, reader) = (cluster.open_process("producer"), cluster.open_process("reader"));
