@@ -27,7 +27,7 @@ these regressions.
 
 **What remains.**
 
-- A write through a link passes if it keeps the length and misses all samples. They cover a file of 1 MiB, or of 64 KiB below a linked directory.
+- A write through a link to a large file [can pass](write-between-samples.md) if it keeps the length and misses all samples.
 - A restore is refused if a crash has interrupted the copy of a linked input, until the file is completed or deleted. That looks like a model that wrote through
   the link, which gave wrong results with exit code 0, so the check stays. `test_restore_accepts_an_input_that_the_program_copies_again` is its expected failure.
 - A successor that still needs an initial link, whose target only the cold start creates, runs without it, as in 0.9.0. It looks like one that needs none.

@@ -9,8 +9,8 @@
 | By reading, one set of new files in 65,536 left the first sum unchanged, and the restore was refused. A test that searches for such a name confirmed it. | That sum has 16 bits. | The restore is accepted if the oldest files alone have the whole fingerprint. |
 
 **What remains.** The mode of a link has 31 free bits, so a restore cannot tell which files are new, and compares nothing if any is. Adding entries to the index would fail a worker that moves to an
-older agent during an upgrade. A write between the samples of a large file passes too: a full digest would read terabytes, and the time changes with each `touch` and copy.
-The refusal in 65,536 stays possible if a file was also deleted, if a new one has an old modification time, or if new ones displace others from the 256 listed entries.
+older agent during an upgrade. A [write between the samples](write-between-samples.md) of a large file can pass too.
+The refusal, now one in 32,768 because a fingerprint has two forms, stays possible if a file was also deleted, if a new one has an old modification time, or if new ones displace others from the 256 listed entries.
 
 | Further attempt | Result |
 |---|---|
@@ -18,9 +18,12 @@ The refusal in 65,536 stays possible if a file was also deleted, if a new one ha
 | Append a hash for each file to the checkpoint, where older releases would ignore it | By reading, they refuse a checkpoint that is longer than its index says. |
 | Tell a write between the samples by the status of the file | The inode, length and blocks were equal after a `touch` and after such a write, and both change the times. |
 | Read the whole target | 0.5 to 1.6 s for each GiB from a local disk, for every worker at each restore. An input of 100 GiB would miss the 60 s. |
+| Append those hashes to the index | By reading, every release decodes that with `from_bytes_exact`. |
+
+So a fix for the new files is left to try: a second stored form of a tree, with a hash for each listed file and the time of the checkpoint. It must wait for a wire version that no older agent has.
 
 **Cost.** None in reads. The restore is now also refused if a crash has interrupted the copy of an input below a linked directory.
 
 **Tests.** `test_write_below_a_linked_directory_is_refused_by_the_next_checkpoint_and_restore` and `test_successor_rewrites_the_new_files_of_a_linked_directory`.
 The unit test `new_file_of_a_linked_directory_is_no_change_although_the_path_hash_is_equal` has the collision.
-`test_restore_notices_a_write_beside_a_new_file_of_a_linked_directory` and `test_restore_notices_a_write_between_the_samples_of_a_link` are expected to fail.
+`test_restore_notices_a_write_beside_a_new_file_of_a_linked_directory` is expected to fail.

@@ -7,7 +7,7 @@ import shutil
 import pytest
 
 from testbed.cluster import Cluster
-from testbed.space import Space, create_command
+from testbed.space import MIB, Space, create_command
 
 
 def test_restore_writes_through_a_link_that_the_program_renews(space: Space) -> None:
@@ -58,6 +58,43 @@ def test_checkpoint_refuses_a_second_link_to_a_new_file(space: Space, is_input: 
             refusal = pytest.raises(ValueError, match="has changed since the last checkpoint")
             with contextlib.nullcontext() if is_input else refusal:
                 save_day(day)
+
+
+@pytest.mark.parametrize("is_below_link", [False, True])
+@pytest.mark.parametrize(("length", "cycle_count"), [(16 * MIB, 1), (65 * MIB, 2)])
+def test_restore_refuses_a_write_between_the_samples_but_no_touch(
+    space: Space, is_below_link: bool, length: int, cycle_count: int
+) -> None:
+    """The larger file is read completely only after a checkpoint has found it modified."""
+    directory = space.create_directory()
+    for name in ("RESTART", "spinup"):
+        (directory / name).mkdir()
+    path, target = directory / "RESTART", directory / "spinup/ocean"
+    target.touch()
+    os.truncate(target, length)
+    (path / "link").symlink_to(target.parent if is_below_link else target)
+
+    def write_state(value: int) -> None:
+        with target.open("r+b") as file:
+            file.seek(MIB // 2)
+            file.write(bytes([value]))
+
+    with contextlib.closing(space.open()) as process:
+        for cycle in range(cycle_count):
+            write_state(cycle)
+            process.checkpoint_directory(path, wait=True)
+    target.touch()
+    # The checkpoints of successors must not return to samples.
+    for _ in range(2):
+        with contextlib.closing(space.open()) as process:
+            assert process.restore_directory(path)
+            process.checkpoint_directory(path, wait=True)
+    write_state(cycle_count)
+    with contextlib.closing(space.open()) as process:
+        with pytest.raises(ValueError, match="has changed since the checkpoint"):
+            process.restore_directory(path)
+        write_state(cycle_count - 1)
+        assert process.restore_directory(path)
 
 
 def test_record_of_initial_files_belongs_to_a_restored_cluster_but_to_no_new_one(

@@ -14,6 +14,7 @@ use xxhash_rust::xxh3::{Xxh3, xxh3_64};
 
 use super::index::{Entry, EntryKind};
 use super::name_path;
+use crate::limits::CHUNK_BYTES;
 use crate::session_driver::report_warning;
 
 /// A target may have terabytes, and a model that rewrites it changes most of it.
@@ -22,12 +23,25 @@ const SAMPLE_BYTES: u64 = 64 << 10;
 /// A linked directory may have millions of inputs.
 const MAX_LISTED_COUNT: usize = 256;
 const LISTED_SAMPLE_BYTES: u64 = 4 << 10;
+/// The targets of one tree are read completely up to this total length, which each restore reads again.
+const MAX_COMPLETE_BYTES: u64 = 64 << 20;
+/// The same, for a link whose target is known to be written. Its samples may miss that write.
+const MAX_MODIFIED_BYTES: u64 = 1 << 30;
 
 /// No restore uses the mode of a link, so that holds the *fingerprint* of the regular files outside the tree to which
 /// it leads: this flag, a hash of their canonical paths and one of their contents. Their times would differ between
 /// copies on local disks. Any other link of `resolved_links` has only the flag.
 const FINGERPRINT_FLAG: u32 = 1 << 31;
 const CONTENTS_MASK: u32 = (1 << 15) - 1;
+/// Inverted in the path hash for [`Coverage::Complete`], so that releases up to 0.12.0 find other paths, and compare nothing.
+const COMPLETE_FLAG: u32 = 1 << 15;
+
+/// The bytes of its files that a fingerprint covers.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Coverage {
+    Samples,
+    Complete,
+}
 
 #[derive(Clone, Copy)]
 struct Target {
@@ -35,6 +49,10 @@ struct Target {
     version: (u64, i64, i64),
     /// `None` if the file is not readable.
     contents_hash: Option<u64>,
+    /// That of all bytes. It is `contents_hash` if the samples cover the file, and otherwise `None` until it is needed.
+    complete_hash: Option<u64>,
+    /// Whether the file has had several versions that its samples do not cover.
+    is_modified: bool,
     /// Whether a crashed incarnation may have written this version after the restored checkpoint. A replay then
     /// writes the file again.
     is_unverified: bool,
@@ -65,6 +83,7 @@ impl LinkTargets {
     ) -> io::Result<()> {
         let (mut targets, mut resolved_links) = (HashMap::new(), HashSet::new());
         let (mut direct_targets, checked_at) = (HashMap::new(), read_file_clock());
+        let mut complete_bytes = 0;
         for entry in entries {
             let Some(text) = get_link_text(entry) else { continue };
             let refuse =
@@ -86,7 +105,11 @@ impl LinkTargets {
                 let earlier = self.targets.get(&(path.clone(), is_direct)).copied();
                 let target = earlier
                     .filter(|earlier| earlier.version == get_version(&metadata))
-                    .unwrap_or_else(|| read_target(&path, &metadata, is_direct));
+                    .unwrap_or_else(|| {
+                        let target = read_target(&path, &metadata, is_direct);
+                        let is_modified = earlier.is_some() && target.complete_hash.is_none();
+                        Target { is_modified, ..target }
+                    });
                 let mut verified = earlier.filter(|earlier| !earlier.is_unverified);
                 if is_direct {
                     // A further link, such as `latest`, may now lead to a new restart file. An old one is an input.
@@ -102,12 +125,16 @@ impl LinkTargets {
                          no checkpoint has its contents; replace the link by a copy"
                     ));
                 }
-                files.push((path.clone(), target));
-                targets.insert((path, is_direct), target);
+                files.push((path, target));
             }
             if target_path.is_some() || self.resolved_links.contains(entry.get_path()) {
-                entry.mode = compute_fingerprint(&files).unwrap_or(FINGERPRINT_FLAG);
+                let coverage = select_coverage(&mut files, &mut complete_bytes);
+                entry.mode = compute_fingerprint(&files, coverage).unwrap_or(FINGERPRINT_FLAG);
                 resolved_links.insert(entry.get_path().to_owned());
+            }
+            for (path, target) in files {
+                let is_direct = Some(&path) == target_path.as_ref();
+                targets.insert((path, is_direct), target);
             }
         }
         (self.targets, self.resolved_links) = (targets, resolved_links);
@@ -149,18 +176,20 @@ impl LinkTargets {
             let mut files = Vec::from_iter(
                 list_target_files(root, Some(&target_path)).into_iter().map(read_file),
             );
-            let fingerprint = compute_fingerprint(&files);
-            let difference = fingerprint.map_or(0, |fingerprint| fingerprint ^ entry.mode);
-            let has_changed = entry.mode != FINGERPRINT_FLAG
-                && (1..=CONTENTS_MASK).contains(&difference)
-                && !has_only_added_files(&mut files, entry.mode);
+            let is_equal = compare_contents(&mut files, entry.mode);
+            let has_changed =
+                is_equal == Some(false) && !has_only_added_files(&mut files, entry.mode);
+            // Only `is_modified` gives such files that coverage.
+            let is_modified = find_coverage(&files, entry.mode) == Some(Coverage::Complete)
+                && sum_lengths(&files) > MAX_COMPLETE_BYTES;
             for (path, target) in files {
                 let is_direct = path == target_path;
                 if let Some(text) = get_link_text(entry).filter(|_| is_direct) {
                     self.direct_targets.insert((entry.get_path().into(), text.into()), target);
                 }
-                let is_unverified = !is_direct && fingerprint != Some(entry.mode);
-                self.targets.insert((path, is_direct), Target { is_unverified, ..target });
+                let is_unverified = !is_direct && is_equal != Some(true);
+                let target = Target { is_unverified, is_modified, ..target };
+                self.targets.insert((path, is_direct), target);
             }
             if has_changed {
                 let message = format!(
@@ -203,7 +232,7 @@ fn list_target_files(root: &Path, target: Option<&Path>) -> Vec<(PathBuf, Metada
     files
 }
 
-fn read_file_clock() -> (i64, i64) {
+pub(crate) fn read_file_clock() -> (i64, i64) {
     let time = clock_gettime(ClockId::RealtimeCoarse);
     (time.tv_sec, time.tv_nsec)
 }
@@ -215,7 +244,39 @@ fn get_version(metadata: &Metadata) -> (u64, i64, i64) {
 fn read_target(path: &Path, metadata: &Metadata, is_direct: bool) -> Target {
     let sample_bytes = if is_direct { SAMPLE_BYTES } else { LISTED_SAMPLE_BYTES };
     let contents_hash = hash_samples(path, metadata.len(), sample_bytes).ok();
-    Target { version: get_version(metadata), contents_hash, is_unverified: false }
+    let complete_hash = contents_hash.filter(|_| metadata.len() <= SAMPLE_COUNT * sample_bytes);
+    let version = get_version(metadata);
+    Target { version, contents_hash, complete_hash, is_modified: false, is_unverified: false }
+}
+
+fn sum_lengths(files: &[(PathBuf, Target)]) -> u64 {
+    files.iter().fold(0, |sum, (_, target)| sum.saturating_add(target.version.0))
+}
+
+/// Reads `files` completely, and adds their length to `complete_bytes`, unless that would exceed its limit.
+///
+/// A difference that only this shows refuses a restore, but no checkpoint: the successor of a refused program would
+/// continue with the later file if its checkpoint has only samples.
+fn select_coverage(files: &mut [(PathBuf, Target)], complete_bytes: &mut u64) -> Coverage {
+    let is_modified = files.iter().any(|(_, target)| target.is_modified);
+    let limit = if is_modified { MAX_MODIFIED_BYTES } else { MAX_COMPLETE_BYTES };
+    let total_bytes = complete_bytes.saturating_add(sum_lengths(files));
+    if total_bytes > limit
+        || files.iter().all(|(_, target)| target.complete_hash == target.contents_hash)
+        || compute_fingerprint(files, Coverage::Samples).is_none()
+        || read_complete_hashes(files).is_err()
+    {
+        return Coverage::Samples;
+    }
+    *complete_bytes = total_bytes;
+    Coverage::Complete
+}
+
+fn read_complete_hashes(files: &mut [(PathBuf, Target)]) -> io::Result<()> {
+    for (path, target) in files.iter_mut().filter(|(_, target)| target.complete_hash.is_none()) {
+        target.complete_hash = Some(hash_file(path, target.version.0)?);
+    }
+    Ok(())
 }
 
 /// A new modification time alone is no change: a script may copy or touch a constant input.
@@ -228,23 +289,51 @@ fn has_other_contents(earlier: Target, current: Target) -> bool {
 
 /// Each hash is a sum, because the order of a listing differs between copies. With other paths, as after a new file in
 /// a linked directory, the contents are not comparable.
-fn compute_fingerprint(files: &[(PathBuf, Target)]) -> Option<u32> {
+fn compute_fingerprint(files: &[(PathBuf, Target)], coverage: Coverage) -> Option<u32> {
     let (mut path_hash, mut contents_hash) = (0_u32, 0_u32);
     for (path, target) in files {
         path_hash = path_hash.wrapping_add(xxh3_64(path.as_os_str().as_bytes()) as u32);
-        contents_hash = contents_hash
-            .wrapping_add(target.contents_hash.filter(|_| !target.is_unverified)? as u32);
+        let hash = match coverage {
+            Coverage::Samples => target.contents_hash,
+            Coverage::Complete => target.complete_hash,
+        };
+        contents_hash = contents_hash.wrapping_add(hash.filter(|_| !target.is_unverified)? as u32);
+    }
+    if coverage == Coverage::Complete {
+        path_hash ^= COMPLETE_FLAG;
     }
     let fingerprint = FINGERPRINT_FLAG | path_hash & !CONTENTS_MASK | contents_hash & CONTENTS_MASK;
     (!files.is_empty()).then_some(fingerprint)
 }
 
-/// Returns whether the oldest of `files` have `fingerprint`. One set of new files in 65,536 keeps the path hash.
+/// Returns that of `fingerprint`, or `None` if that has other paths than `files`.
+fn find_coverage(files: &[(PathBuf, Target)], fingerprint: u32) -> Option<Coverage> {
+    match (compute_fingerprint(files, Coverage::Samples)? ^ fingerprint) & !CONTENTS_MASK {
+        _ if fingerprint == FINGERPRINT_FLAG => None,
+        0 => Some(Coverage::Samples),
+        COMPLETE_FLAG => Some(Coverage::Complete),
+        _ => None,
+    }
+}
+
+/// Returns whether `files` have the contents of `fingerprint`, or `None` if they are not comparable.
+fn compare_contents(files: &mut [(PathBuf, Target)], fingerprint: u32) -> Option<bool> {
+    let coverage = find_coverage(files, fingerprint)?;
+    if coverage == Coverage::Complete {
+        if sum_lengths(files) > MAX_MODIFIED_BYTES {
+            return Some(false);
+        }
+        read_complete_hashes(files).ok()?;
+    }
+    Some(compute_fingerprint(files, coverage)? == fingerprint)
+}
+
+/// Returns whether the oldest of `files` have `fingerprint`. One set of new files in 32,768 has a coverage of it.
 fn has_only_added_files(files: &mut [(PathBuf, Target)], fingerprint: u32) -> bool {
     files.sort_by_key(|(_, Target { version: (_, seconds, nanoseconds), .. })| {
         (*seconds, *nanoseconds)
     });
-    (1..files.len()).any(|count| compute_fingerprint(&files[..count]) == Some(fingerprint))
+    (1..files.len()).any(|count| compare_contents(&mut files[..count], fingerprint) == Some(true))
 }
 
 /// The samples include the start and the end, and cover a file of up to `SAMPLE_COUNT * sample_bytes`.
@@ -255,6 +344,17 @@ fn hash_samples(path: &Path, length: u64, sample_bytes: u64) -> io::Result<u64> 
     for index in 0..SAMPLE_COUNT {
         file.read_exact_at(&mut sample, (length - sample_length) * index / (SAMPLE_COUNT - 1))?;
         hasher.update(&sample);
+    }
+    Ok(hasher.digest())
+}
+
+fn hash_file(path: &Path, length: u64) -> io::Result<u64> {
+    let file = File::options().read(true).custom_flags(libc::O_NONBLOCK).open(path)?;
+    let (mut hasher, mut buffer) = (Xxh3::new(), vec![0; CHUNK_BYTES]);
+    for offset in (0..length).step_by(CHUNK_BYTES) {
+        let block = &mut buffer[..(length - offset).min(CHUNK_BYTES as u64) as usize];
+        file.read_exact_at(block, offset)?;
+        hasher.update(block);
     }
     Ok(hasher.digest())
 }

@@ -28,7 +28,7 @@ pub use self::capture::{ChangeTime, WriteVersion, read_write_version};
 use self::extraction::StagedTree;
 pub use self::extraction::remove_tree;
 pub(crate) use self::index::MAGIC;
-pub(crate) use self::links::LinkTargets;
+pub(crate) use self::links::{LinkTargets, read_file_clock};
 use crate::host_program::run_blocking;
 use crate::limits::CHUNK_BYTES;
 use crate::restart_file::{PredecessorWait, describe_error, displace_foreign_path};
