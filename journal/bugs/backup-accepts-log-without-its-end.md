@@ -27,6 +27,9 @@ it recommends, and an archive from after a crash would have none.
 | Written after each sync, and not synced itself | It would pass the test, which only kills the server. But after a shutdown of the file system without writeback it named frame 0 of 50, and that is when the marker is lost. |
 | Synced before each acknowledgement | The median commit took 412 to 441 µs instead of 209 to 216. It would be on the disk that has just lost synced data, so a second replica is the better use of that sync. Not built. |
 
+No fix exists for a disk that loses all its last writes, as with a volatile cache: it loses the second record too, and then equals a disk that crashed earlier. For damage to the log alone, the
+synced record is a fix that is left to try. `test_sole_replica_notices_a_damaged_end_after_a_crash` is expected to fail.
+
 **Cost.** One small file with two syncs at each start and stop. A data directory that was put back at its old path, beside later rollback markers, needs
 `--accept-data-loss`.
 

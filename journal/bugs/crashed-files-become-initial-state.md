@@ -13,4 +13,7 @@ decision](../restart-state.md#the-initial-state). The first fix brought back a c
 
 **What remains.** A path that was empty at the first start, and a model that deletes the parent of its path: `test_successor_without_a_checkpoint_reads_no_file_of_the_crash`.
 
+No fix exists for the empty path. Two documented programs leave [the same files and the same log](../restart-state.md#the-initial-state): a refusal ends both, and a removal gives one a wrong result, as the copy did.
+A prototype that watched the reads of the successor with inotify could not separate them either.
+
 **Test.** `test_restore_without_a_checkpoint_accepts_or_refuses_but_changes_nothing` and `test_worker_that_fails_after_its_finish_repeats_no_step`.

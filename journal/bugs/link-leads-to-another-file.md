@@ -24,6 +24,10 @@ Only a read of the link shows the mistake.
 | Require the link to resolve or be replaced before the first put | The wrong script replaces it too. |
 | Recreate the target of an initial link | The `ln -s` of a script that does so at each start would fail. |
 
-A crash before the second checkpoint of the first script is not noticed either, because a user who accepts a changed input moves it in the same way.
+So no refusal can fix it. Left to try, for a target that the process has written itself: a hidden hard link that keeps it until a later checkpoint is durable, from which a restore brings it back.
+That would keep disk space that the script has freed, and help on no other local disk.
+
+A crash before the second checkpoint of the first script is not noticed either. A script that downloads its next input, saves a checkpoint and then repoints the link leaves the same files.
+Only the time of the checkpoint tells them apart, and storing that needs [another form of a tree](write-below-linked-directory.md), which is left to try.
 
 **Tests.** `test_checkpoint_refuses_a_second_link_to_a_new_file`. `test_restore_notices_a_deleted_target` is expected to fail.

@@ -11,6 +11,10 @@ first seen.
 
 **Rejected or wrong.** Comparing the entries with the modification time of the marker would refuse every set whose files are renamed into the directory.
 
+**What remains.** `cp -p` of a constant marker on another machine of a gang saves only the first set. It has no inotify event, and changes only the status change time, exactly as a `chmod` that keeps the mode
+does there. Saving at such a change would bring this bug back, so no fix exists on the machine of the script. Left to try: an inotify watch on each machine of the gang, which reports to `exec`.
+`test_marker_from_another_machine_may_keep_its_time` is expected to fail.
+
 **Cost.** None.
 
 **Test.** `test_status_change_of_the_marker_saves_nothing`.

@@ -20,4 +20,7 @@ file system is lost, if the script makes it anew and the process does not own it
 An extended attribute with the owner, on the file itself, was tried on its own. It outlasted a write in place, but neither a rename over the file nor its recreation. And `cp -a` copied it, so a restore
 would overwrite a shared input that was made from a restart file. A refusal without a lock file would hit the first script on each new local disk.
 
+Without any record, both scripts leave a link that is newer than a file with other contents. Left to try: a flag in the checkpoint that the process has written the target. The checkpoint of a file is only its
+bytes, which older releases restore, so that needs a new format. `test_restore_writes_through_a_renewed_link_without_its_lock_file` is expected to fail.
+
 **Test.** `restore_never_replaces_an_input_that_its_path_links_to`, `test_restore_replaces_a_link_to_a_newer_restart_file` and `test_restore_writes_through_a_link_that_the_program_renews`.
