@@ -8,4 +8,7 @@
 
 **Fix.** The manifest records both, and `restore` keeps them. A repair raises the format only as far as a start would. A backup of 0.9.0 has neither, and gets the format of 0.9.0.
 
-**Test.** `test_restore_keeps_the_version_of_the_original`.
+**The second fix.** A model that reran the tester's script with release 0.6.0 found that this still refused the restored `server.toml`, for `checkpoint_shard_count = 0`.
+That key is now omitted at 0, which is its default in every later release.
+
+**Tests.** `test_restore_keeps_the_version_of_the_original` and `test_restore_adds_no_key_to_the_server_file_of_an_earlier_release`.

@@ -67,12 +67,17 @@ struct SettingsDefinition {
     replica_count: u32,
     tuple_shard_count: u32,
     chunk_shard_count: u32,
-    #[serde(default)]
+    /// Releases before 0.7.0 refuse this key, and a restore of their backup must start with them.
+    #[serde(default, skip_serializing_if = "is_zero")]
     checkpoint_shard_count: u32,
     #[serde(with = "config_value::duration")]
     lease: Duration,
     #[serde(with = "config_value::duration")]
     repair_delay: Duration,
+}
+
+fn is_zero(count: &u32) -> bool {
+    *count == 0
 }
 
 impl Document {

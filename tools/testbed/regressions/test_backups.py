@@ -162,6 +162,20 @@ def test_restore_keeps_the_version_of_the_original(cluster, is_upgraded):
     assert read_versions(cluster.working_directory / "new") == read_versions(cluster.directory)
 
 
+def test_restore_adds_no_key_to_the_server_file_of_an_earlier_release(cluster):
+    """Release 0.6.0 has neither of these keys, and refuses unknown ones."""
+    cluster.start("--servers", "1", "--checkpoint-shards", "0")
+    cluster.stop()
+    server_file, keys = cluster.directory / "server.toml", ("initial_wire", "checkpoint_shard")
+    lines = [line for line in server_file.read_text().splitlines() if not line.startswith(keys)]
+    server_file.write_text("\n".join(lines))
+
+    cluster.run_checked("backup", "--dir", "cluster", "backup")
+    cluster.run_checked("restore", "backup", "--dir", "new")
+
+    assert (cluster.working_directory / "new/server.toml").read_text().splitlines() == lines
+
+
 def test_server_that_stayed_down_is_told_from_an_older_copy(cluster):
     root, addresses = cluster.working_directory, {"s0": "127.0.0.1:7400", "s1": "127.0.0.1:7401"}
     options = ["--replicas", "1", "--seed", addresses["s0"], "--data-dir", "cluster/s0"]
