@@ -60,6 +60,8 @@ With 96 workers on links of 100 Mbit/s and queues of 10 ms, TCP loses 3 to 7% of
 | That timeout is 50 ms, which needs Linux 6.15 | 0 and 0 | 0 and 0; 1.37 and 1.36 |
 | A transfer may pause for twice its age | not run | 0 in three runs; 1.09 to 1.12 |
 
+With 200 readers, and one such link for three servers, leaders change within 20 s also with the timeout of 50 ms: `test_link_that_hundreds_of_connections_congest_changes_no_leader` is expected to fail.
+
 The duplicates were first taken for an effect of the elections, and stayed without those. A fetch was sent again after any pause of 750 ms. A fixed longer timeout would have delayed every survivor whose server dies.
 
 ## What failed

@@ -22,4 +22,4 @@ Each flush compresses every open chunk in full. A tester wrote 400 records in de
 The bytes of such a file can depend on the times of the checkpoints; its contents do not.
 
 **Tests.** `test_checkpoint_flushes_a_netcdf_file`, `test_checkpoint_makes_no_collective_call_of_hdf5` and `test_checkpoint_changes_no_byte_of_a_gzip_file`. The wheels above, with HDF5 2, were checked once.
-`test_checkpoint_flushes_the_buffer_of_a_library` and `test_checkpoint_flushes_the_buffer_of_a_filter` are expected to fail.
+`test_checkpoint_flushes_the_buffer_of_a_library`, `test_checkpoint_flushes_the_buffer_of_a_filter` and `test_checkpoints_compress_each_record_once` are expected to fail.

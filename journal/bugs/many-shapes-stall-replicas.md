@@ -25,3 +25,4 @@ chooses the 32 at random, so a program that repeats the call gets all its indexe
 **Still slow.** On a queue of over 4 million tuples every call builds its indexes, because one scan would stall the replicas.
 
 **Tests.** `batch_of_new_shapes_does_not_wait_for_an_index_of_each`, `batch_of_many_shapes_makes_no_command_build_a_whole_index` and `batch_with_more_shapes_than_a_tag_has_indexes_builds_none`.
+`batch_of_new_shapes_on_a_long_queue_does_not_wait_for_an_index_of_each` is expected to fail.

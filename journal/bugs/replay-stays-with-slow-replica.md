@@ -19,3 +19,4 @@ refused fetches back off looks idle. Now a fetch must be 2 s old, and none may b
 **What remains.** A download that has gone only to the slow server has no comparison, so one chunk can take as long as that link needs for it.
 
 **Tests.** `test_replay_leaves_a_replica_with_a_slow_uplink`, `download_leaves_the_replicas_that_are_far_slower_than_another` and `download_repeats_no_fetch_while_the_rates_of_the_replicas_are_similar`.
+`test_download_of_one_chunk_leaves_a_server_with_a_slow_uplink` is expected to fail.

@@ -18,3 +18,4 @@ and a machine that lost 10% of its packets was 5 to 7 times slower.
 **What remains.** Dozens of slow machines that upload to one server, or download from it, still delay the others.
 
 **Tests.** `test_throttled_writers_do_not_delay_another_machine` and `test_readers_of_a_cached_tuple_leave_disk_reads_to_another_machine`, with 1 and 12 slow machines, and `test_paused_writers_leave_the_budget_together`.
+`test_dozens_of_throttled_machines_do_not_delay_another`, with 64, is expected to fail.

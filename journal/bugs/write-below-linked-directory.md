@@ -26,4 +26,4 @@ So a fix for the new files is left to try: a second stored form of a tree, with 
 
 **Tests.** `test_write_below_a_linked_directory_is_refused_by_the_next_checkpoint_and_restore` and `test_successor_rewrites_the_new_files_of_a_linked_directory`.
 The unit test `new_file_of_a_linked_directory_is_no_change_although_the_path_hash_is_equal` has the collision.
-`test_restore_notices_a_write_beside_a_new_file_of_a_linked_directory` is expected to fail.
+`test_restore_notices_a_write_beside_a_new_file_of_a_linked_directory` and `new_file_with_an_old_time_is_no_change_although_the_path_hash_is_equal` are expected to fail.

@@ -2,12 +2,14 @@
 
 import collections
 import time
+from pathlib import Path
 
 import pytest
 
 from testbed.network import run_shell
-from testbed.processes import kill_processes
+from testbed.processes import is_running, kill_processes
 from testbed.regressions.test_blocked_shards import RECOVERY_TIMEOUT_SECONDS, Servers, servers
+from testbed.waiting import poll_until
 
 __all__ = ["servers"]
 
@@ -59,3 +61,45 @@ def test_majority_serves_after_a_reboot_beside_a_full_disk(
     time.sleep(12)
     servers.reboot_server(1)
     assert servers.put_tuples(RECOVERY_TIMEOUT_SECONDS, 50, 200_000)
+
+
+def test_sole_server_starts_while_the_rendezvous_directory_has_no_inodes(
+    servers: Servers, is_control: bool
+) -> None:
+    servers.initialize_cluster(1)
+    path = servers.cluster.directory / "rendezvous"
+    run_shell(f"""
+        cp -a {path} {path}.copy; mount -t tmpfs -o nr_inodes=500,mode=700 none {path}
+        cp -aT {path}.copy {path}
+    """)
+    servers.volumes.append(path)
+    servers.add_server()
+    servers.wait_until_healthy()
+    servers.kill_server(0)
+    if not is_control:
+        run_shell(f"cd {path}; ! touch $(seq -f filler-%g 500) 2>/dev/null")
+    assert restart_first_server(servers)
+
+
+def test_server_starts_while_shared_memory_is_full(servers: Servers, is_control: bool) -> None:
+    """The test has its own `/dev/shm`."""
+    run_shell("mount -t tmpfs -o size=8m tmpfs /dev/shm")
+    servers.volumes.append(Path("/dev/shm"))
+    servers.start_three_servers(has_volumes=False)
+    servers.kill_server(0)
+    servers.nodes[0].remove_rollback_markers()
+    if not is_control:
+        run_shell("! head -c 9M /dev/zero > /dev/shm/filler 2>/dev/null")
+    assert restart_first_server(servers)
+
+
+def restart_first_server(servers: Servers) -> bool:
+    """Returns whether the cluster becomes healthy, and the server still runs."""
+    servers.start_server(0)
+
+    def has_exited() -> bool:
+        return not is_running(servers.nodes[0].pid)
+
+    # Without its only server, `status` would wait for its own timeout.
+    poll_until(has_exited, 3)
+    return poll_until(lambda: has_exited() or servers.is_healthy(), 60) and not has_exited()

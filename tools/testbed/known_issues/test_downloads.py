@@ -1,4 +1,4 @@
-"""A download that fills the link of its client, beside the loss of a server."""
+"""Downloads over slow links."""
 
 import os
 import signal
@@ -10,7 +10,8 @@ import tuplelog
 from testbed.cluster import Cluster
 from testbed.processes import send_signal
 from testbed.regressions.test_overload import CLIENT_IP, cap_links, start_cluster
-from testbed.waiting import wait_until
+from testbed.space import fork_client
+from testbed.waiting import poll_until, wait_until
 
 
 def test_long_download_continues_after_the_loss_of_a_server(
@@ -34,3 +35,23 @@ def test_long_download_continues_after_the_loss_of_a_server(
         if not is_control:
             send_signal([cluster.get_nodes("server")[0].pid], signal.SIGSTOP)
         assert tuple_count.result() == 3000
+
+
+def test_download_of_one_chunk_leaves_a_server_with_a_slow_uplink(
+    cluster: Cluster, monkeypatch: pytest.MonkeyPatch, is_control: bool
+) -> None:
+    """One chunk takes 32 s from that server. The reads are sequential."""
+    space, tuple_count = start_cluster(cluster, monkeypatch), 24
+    with space.open("producer", deadline=120) as process:
+        process.put_many([("field", key, os.urandom(4_000_000)) for key in range(tuple_count)])
+
+    def read_fields() -> None:
+        with space.open("reader", deadline=120) as process:
+            for key in range(tuple_count):
+                process.read(("field", key, bytes))
+                (cluster.working_directory / f"read-{key}").touch()
+
+    ips = [] if is_control else [cluster.get_nodes("server")[0].ip]
+    with cap_links(ips, "1mbit", "src"), fork_client(read_fields):
+        for key in range(tuple_count):
+            assert poll_until((cluster.working_directory / f"read-{key}").exists, 20)

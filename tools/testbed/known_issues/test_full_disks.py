@@ -1,10 +1,15 @@
 """Jobs that stop on full disks, or that do not."""
 
+import os
+import signal
+
 import numpy
 
 from testbed.cluster import Cluster
-from testbed.space import Space, create_command
-from testbed.waiting import poll_until
+from testbed.processes import send_signal
+from testbed.regressions.test_overload import cap_links
+from testbed.space import Space, create_command, fork_client
+from testbed.waiting import poll_until, wait_until
 
 
 def start_cluster(cluster: Cluster, quota: str) -> Space:
@@ -47,3 +52,24 @@ def test_job_is_suspended_beside_a_loop_over_a_read(cluster: Cluster, is_control
     space = start_cluster(cluster, "256MiB")
     space.submit_job("-n", "2", *create_command(program, "stop" if is_control else "settings"))
     assert poll_until(lambda: space.get_job_state() == "suspended", 120, 1)
+
+
+def test_paused_put_delays_no_other_put_that_fits(cluster: Cluster, is_control: bool) -> None:
+    """Both puts fit together, but only in the control four times."""
+    space = start_cluster(cluster, "2GB" if is_control else "256MiB")
+    cluster.wait_until_healthy()
+
+    def put_field(name: str, source_ip: str) -> None:
+        os.environ["TUPLELOG_SOURCE_IP"] = source_ip
+        with space.open(name, deadline=120) as process:
+            process.put((name, os.urandom(70_000_000)))
+        (cluster.working_directory / name).touch()
+
+    with (
+        cap_links(["127.0.9.1"], "80mbit", "src"),
+        fork_client(put_field, "paused", "127.0.9.1") as pid,
+    ):
+        wait_until(lambda: cluster.get_status()["chunk_count"] > 0, 120)
+        send_signal([pid], signal.SIGSTOP)
+        with fork_client(put_field, "running", "127.0.9.2"):
+            assert poll_until((cluster.working_directory / "running").exists, 20)

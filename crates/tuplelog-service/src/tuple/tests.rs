@@ -292,6 +292,22 @@ fn batch_of_new_shapes_does_not_wait_for_an_index_of_each() {
 }
 
 #[test]
+#[should_panic(expected = "known issue")]
+fn batch_of_new_shapes_on_a_long_queue_does_not_wait_for_an_index_of_each() {
+    let mut shard = Shard::new();
+    shard.put_tuples(SPACE, "cell", 129);
+    // One command scans at most 128 steps.
+    let limits = TupleLimits { index_step_length: 1, ..LIMITS };
+    shard.replica.state.apply(TupleCommand::SetLimits(limits), &mut Vec::new());
+    let selectors = (0..33).map(|index| create_selector("cell", index, Access::Read));
+
+    shard.run_call(SPACE, Operation::Wait(selectors.collect()));
+
+    let index_count = shard.count_indexed_shapes("cell");
+    assert!(index_count <= 32, "known issue: the call has built {index_count} indexes");
+}
+
+#[test]
 fn deleted_space_is_freed_although_further_deletions_restart_the_sweep() {
     let mut shard = Shard::new();
     shard.put_tuples(SPACE, "cell", 300);

@@ -4,6 +4,7 @@ use std::fs::{self, Permissions};
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::{MetadataExt, PermissionsExt, symlink};
 use std::os::unix::net::UnixListener;
+use std::time::{Duration, SystemTime};
 
 use tempfile::TempDir;
 use xxhash_rust::xxh3::xxh3_64;
@@ -12,7 +13,7 @@ use super::index::{Entry, EntryKind, Index};
 use super::*;
 
 /// Returns the mode, the link count of a file, the time and the contents of each entry.
-fn describe_tree(root: &Path) -> BTreeMap<PathBuf, (u32, u64, std::time::SystemTime, Vec<u8>)> {
+fn describe_tree(root: &Path) -> BTreeMap<PathBuf, (u32, u64, SystemTime, Vec<u8>)> {
     let (mut tree, mut pending) = (BTreeMap::new(), vec![root.to_owned()]);
     while let Some(path) = pending.pop() {
         let metadata = path.symlink_metadata().unwrap();
@@ -213,12 +214,13 @@ fn entry_that_cannot_be_restored_is_refused_by_name() {
     expect_refusal("set-user-ID");
 }
 
-#[test]
-fn new_file_of_a_linked_directory_is_no_change_although_the_path_hash_is_equal() {
+/// Saves a link to a directory, adds a file with `modification_time` that keeps the path hash, and checks the link.
+fn restore_beside_colliding_file(modification_time: SystemTime) -> io::Result<()> {
     let (_archive_directory, archive) = create_files(&[("old", "saved")]);
     let (archive, (directory, root)) = (archive.canonicalize().unwrap(), create_files(&[]));
     let old_path = archive.join("old");
-    File::open(&old_path).unwrap().set_modified(std::time::UNIX_EPOCH).unwrap();
+    let old_time = SystemTime::UNIX_EPOCH + Duration::from_secs(1);
+    File::open(&old_path).unwrap().set_modified(old_time).unwrap();
     symlink(&archive, root.join("archive")).unwrap();
     let capture = Capture::start(&root).unwrap().check_links(&mut LinkTargets::default()).unwrap();
     let data = read_capture(&capture).unwrap();
@@ -229,16 +231,28 @@ fn new_file_of_a_linked_directory_is_no_change_although_the_path_hash_is_equal()
     fs::write(&old_path, "other").unwrap();
     assert!(check_links().unwrap_err().to_string().contains("has changed"));
     fs::write(&old_path, "saved").unwrap();
-    File::open(&old_path).unwrap().set_modified(std::time::UNIX_EPOCH).unwrap();
+    File::open(&old_path).unwrap().set_modified(old_time).unwrap();
 
     let hash_path = |path: &Path| xxh3_64(path.as_os_str().as_bytes()) as u32;
     let old_hash = hash_path(&old_path);
     let has_equal_sum =
         |path: &PathBuf| (old_hash.wrapping_add(hash_path(path)) ^ old_hash) & 0x7fff_8000 == 0;
-    let new_path = (0..).map(|day| archive.join(format!("day-{day}"))).find(has_equal_sum);
-    fs::write(new_path.unwrap(), "output").unwrap();
+    let new_path = (0..).map(|day| archive.join(format!("day-{day}"))).find(has_equal_sum).unwrap();
+    fs::write(&new_path, "output").unwrap();
+    File::open(new_path).unwrap().set_modified(modification_time).unwrap();
+    check_links()
+}
 
-    check_links().unwrap();
+#[test]
+fn new_file_of_a_linked_directory_is_no_change_although_the_path_hash_is_equal() {
+    restore_beside_colliding_file(SystemTime::now()).unwrap();
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn new_file_with_an_old_time_is_no_change_although_the_path_hash_is_equal() {
+    let result = restore_beside_colliding_file(SystemTime::UNIX_EPOCH);
+    assert!(result.is_ok(), "known issue: {result:?}");
 }
 
 /// Stored checkpoints have this form.
