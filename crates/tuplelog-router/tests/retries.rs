@@ -525,6 +525,25 @@ fn chunk_fetch_leaves_a_server_whose_other_connection_failed() {
 }
 
 #[test]
+fn failures_of_the_other_connection_do_not_raise_the_timeout_of_a_fetch() {
+    for failure_count in [1, 3, 20] {
+        let mut fixture = Fixture::with_chunk_shard();
+        fixture.route.replicas = vec![STORES[0]];
+        fixture.router.handle_routes(fixture.now, STORES[0], vec![fixture.route.clone()]);
+        fixture.fetch_from_leader();
+        fixture.advance(10);
+        for _ in 0..failure_count {
+            fixture.router.handle_disconnect(fixture.now, STORES[0], Channel::Interactive);
+            assert_eq!(fixture.advance(10), [STORES[0]]);
+        }
+
+        // The server has lost the last copy, and answers all queries.
+        assert_eq!(fixture.advance(3_900), [], "failure_count={failure_count}");
+        assert_eq!(fixture.advance(200), [STORES[0]], "failure_count={failure_count}");
+    }
+}
+
+#[test]
 fn slow_replica_that_answers_queries_gets_few_of_them() {
     let mut fixture = Fixture::with_chunk_shard();
     fixture.router.handle_routes(fixture.now, STORES[0], vec![fixture.route.clone()]);

@@ -588,6 +588,11 @@ impl Endpoint for Router {
                     u32::from(request.postponed_at.is_some_and(|time| time > request.sent_at));
                 (request.busy_cause, request.has_lost_connection) = (None, true);
                 request.back_off(&self.config, now, &mut self.random);
+            } else if request.is_sent_to(store) && request.is_fetch() && request.send_at <= now {
+                // `abandon_server` has moved it. With a `target`, that would count as a timeout, and three
+                // failures of the other connection would raise its next one to `max_timeout`.
+                request.target = None;
+                request.failure_count = request.failure_count.saturating_add(1);
             } else if is_query_lost && request.target.is_none() {
                 request.query_at = request.query_at.min(now + self.config.min_backoff);
             }
