@@ -11,8 +11,13 @@ the restored server had the map that lists it. Evidence of an unlisted store mea
 **Fix.** An admitted replica that has a placement ignores such an answer while the log of its sender is empty and its history is the same. It asks again every 100 ms, so a
 member is then listed, and a store of an abandoned history differs in its tokens or has entries.
 
-**What remains.** A new member that gets its first entries before the restored server learns of it, by the map or by the log, still causes the exit.
+**Second fix.** A new member that got its first entries before the restored server learned of it still caused the exit. Nothing in its answer tells those entries from the ones of an
+abandoned history without a token of its own. So the replica now ignores such answers for 10 s, in which a map or an entry lists a real member. The network may delay an answer
+for as long, so no fork is missed that had to be noticed.
 
-**Test.** Only that seed, which fails without the fix at this commit. A later change of the schedule may end that.
+**What remains.** The server still exits if it reaches the new member, and for those 10 s gets neither a map nor the entries of that shard. The 10 s count once for each replica and boot.
 
-**Cost.** None was measured; it adds a comparison to a rare path.
+**Tests.** `joining_member_with_entries_retires_one_replica_of_an_old_disk`, which fails without the second fix, and
+`store_with_entries_that_stays_unlisted_stops_the_server_with_an_old_disk`, which shows the exit that remains. The first fix has only its seed.
+
+**Cost.** A restored group notices an added server 10 s later, if both have the same history.

@@ -16,6 +16,8 @@ use crate::peers::{Peer, UnverifiedBoot};
 
 const CHECK_INTERVAL_TICKS: u64 = count_ticks(100);
 const SAVE_MARKS_INTERVAL_TICKS: u64 = count_ticks(500);
+/// How long a replica waits for the placement or the membership that lists a new member with entries.
+const JOIN_TIMEOUT_TICKS: u64 = count_ticks(10_000);
 
 /// Updates what `peer` has reported with a `response` of its boot `peer_boot_id`.
 ///
@@ -228,11 +230,13 @@ impl<M: StateMachine, T> Replica<M, T> {
                 });
             }
             // A member that the current control leader is adding has only inherited the mark. The next
-            // placement lists it, and its next response then retires this replica.
+            // placement lists it, and its next response then retires this replica. Entries may instead be
+            // those of an abandoned history, so their response is only delayed, as the network may delay it.
             let is_joining = self.placement.is_some()
                 && response.history == *history
-                && response.position == LogPosition::default()
-                && self.may_have_served(context);
+                && self.may_have_served(context)
+                && (response.position == LogPosition::default()
+                    || *tick - *self.joining_peer_tick.get_or_insert(*tick) < JOIN_TIMEOUT_TICKS);
             // `from` may have joined in a history that a restore of the whole group has abandoned. Replica
             // ids rise, so it is a former member instead if a current one has a higher id.
             if !is_known

@@ -92,6 +92,8 @@ pub(crate) struct Replica<M, T> {
     verification_peers: Vec<Member>,
     /// A peer that has proved the disk old while no membership or placement listed it.
     unknown_observer: Option<Member>,
+    /// When such a peer with entries and the same history first responded. It may be a new member.
+    joining_peer_tick: Option<u64>,
     /// The read of the entries that follow the log of a peer, which ends at that position.
     tail_read: Option<(ReadId, Member, LogPosition)>,
     /// With a rollback marker, the replica waits for its peers only until this tick.

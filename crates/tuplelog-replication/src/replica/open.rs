@@ -177,6 +177,7 @@ impl<M: StateMachine, T> Replica<M, T> {
             declared_lost_stores: Vec::new(),
             verification_peers: Vec::new(),
             unknown_observer: None,
+            joining_peer_tick: None,
             tail_read: None,
             check_deadline_tick,
             saved_progress: VecDeque::new(),

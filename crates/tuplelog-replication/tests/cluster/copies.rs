@@ -236,6 +236,64 @@ fn old_disk_whose_former_peers_are_all_lost_is_rebuilt() {
     simulation.verify_convergence();
 }
 
+/// Returns a shard whose node 1 is admitted with an old disk, and has just reached the new member on node 5.
+/// That one has entries, and the mark that proves the disk old. No placement or entry has told node 1 of it.
+fn add_member_beside_old_disk() -> Simulation {
+    let mut simulation = start_idle_shard(6, &[0, 1, 2, 3, 4]);
+    simulation.kill_node(1);
+    let backup = simulation.nodes[1].disk.deep_copy();
+    cut_links(&mut simulation, &[(1, 0), (1, 2), (1, 3)]);
+    // Only node 4 sees these boots, whose marks exceed those of the next boot of the backup.
+    for _ in 0..3 {
+        simulation.start_node(1);
+        simulation.run_for(4_000);
+        simulation.kill_node(1);
+    }
+    simulation.nodes[1].disk = backup;
+    simulation.nodes[1].disk.remove_rollback_marker();
+    cut_links(&mut simulation, &[(1, 4), (1, 5)]);
+    simulation.start_node(1);
+    simulation.verify_convergence();
+
+    simulation.delivers_maps = false;
+    // The new member needs the response of node 4 for a majority, and so inherits its marks.
+    cut_links(&mut simulation, &[(3, 5)]);
+    simulation.network.isolate_node(1, 6);
+    simulation.move_shard(0, &[0, 1, 2, 3, 4, 5]);
+    let placements = simulation.controller.placements.clone();
+    for node in [0, 2, 3, 4, 5] {
+        simulation.get_host(node).handle_cluster_map(&placements, &[]);
+    }
+    simulation.run_until(5_000, |this| {
+        this.get_state(5, 0).is_some_and(|state| !state.history.is_empty())
+    });
+    cut_links(&mut simulation, &[(1, 0), (1, 2), (1, 3), (1, 4)]);
+    simulation
+}
+
+#[test]
+fn joining_member_with_entries_retires_one_replica_of_an_old_disk() {
+    let mut simulation = add_member_beside_old_disk();
+    simulation.run_for(5_000);
+    assert!(simulation.nodes[1].failure.is_none(), "{:?}", simulation.nodes[1].failure);
+
+    simulation.delivers_maps = true;
+
+    simulation.run_until(5_000, |this| !this.nodes[1].failed_shards.is_empty());
+    cut_links(&mut simulation, &[]);
+    simulation.verify_convergence();
+    assert!(simulation.nodes[1].failure.is_none(), "{:?}", simulation.nodes[1].failure);
+}
+
+/// The store may belong to an abandoned history that has no token of its own.
+#[test]
+fn store_with_entries_that_stays_unlisted_stops_the_server_with_an_old_disk() {
+    let mut simulation = add_member_beside_old_disk();
+    simulation.run_until(15_000, |this| {
+        matches!(this.nodes[1].failure, Some(StoreFailure::Forked { .. }))
+    });
+}
+
 #[test]
 fn added_replica_stops_a_restored_majority_at_its_first_start() {
     for (is_live_copy, has_blocked_start) in [(false, false), (true, false), (false, true)] {
