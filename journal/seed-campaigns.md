@@ -184,7 +184,7 @@ about 3,800 results for each release was lost or doubled.
   Only the logs were read. They too resemble seed 357.
 - 1000053087, also at 327fb7b9: a worker is killed 4 ms after its start, before its `open`, in a resumed job with five workers and three slots. No work is lost. The simulator finds no cause;
   the lending of slots is the likely one. At 19ba1f68, 2 of 100 variations fail so. In both, the victim has never opened, and an awaited worker starts on its agent in the same instant. That is a loan,
-  which the check excuses only after an `open`. The check is unchanged.
+  which the check excuses only after an `open`. It now also excuses a worker that starts behind the closed barrier while another process lacks a worker. Variation 59 failed at 702568c9, and passes with that.
 - 2500001206 is [fixed since](slow-disks.md). Beside a disk that takes 1.1 s for each job, one of four variations has 88% of its speed, where 90% are required. The server gives up its leaderships within a second,
   but frees files more slowly than it writes them. In one trace its chunk log grew from 4.4 to 6.2 MB with 3.1 MB live, and 1.5 MB only waited for their removal. The job
   then stands still for 3 to 7 s, until the server is bypassed. Just before d9d29ff, two of four variations had 68 and 82%; those were not traced. No run lost data or restarted
@@ -211,9 +211,9 @@ at a later one. 2000900003 passed all of four variations. `test_open_simulator_s
 ## The seeds of 0.12.0
 
 At 131d0fab, two of 2,740 seeds failed, and no answer was wrong. They were 1,200 from 12000000, 480 each from 1012000000 and 4012000000, 144 from 3012000000,
-200 each from 5012000000 and 6012000000, and 36 stability seeds from 2000000000. Both failures are open.
+200 each from 5012000000 and 6012000000, and 36 stability seeds from 2000000000. Both failures are fixed since.
 
 - 1012000133, and none of 60 variations: the job never ends beside a full disk. The simulator is wrong. It drains the only agent, and draws 74 s for that, which outlasts
-  the 60 s that a stall may take. Healing does not end a drain. 1000000285 had the same symptoms.
+  the 60 s that a stall may take. Healing does not end a drain, so one now lasts at most 40 s, as every other fault of a machine does. 1000000285 had the same symptoms.
 - 12000785: a healthy worker is moved (P6). The only server loses its power at about second 43, and all datagrams are lost. From second 50.5 on the link of one agent counts as
-  `Unreachable`, and it is blamed at 55. Why is not known. It resembles 12005667. None of 700 variations fails, and none of 700 at 81579a27, so the comparison does not show whether it is new.
+  `Unreachable`, and it is blamed at 55. [A lost fetch had a timeout of 30 s](bugs/failed-connections-raise-fetch-timeout.md). None of 700 variations fails, and none of 700 at 81579a27, so the comparison does not show whether it is new.
