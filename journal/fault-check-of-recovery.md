@@ -27,7 +27,7 @@ listed what the manual promises of them, and checked each promise. The promises 
 | The shim of a discarded warm standby closed its socket before it killed the children of the launcher. Their `open` returned an error, and their error handlers ran beside the live original. | the harness, with hot standbys and streams | Effects at a time when the job had declared none. Fixed; `test_standbys.py` fails without the fix. |
 | With hot standbys, a machine whose agent alone was cut off lost its workers after 1 s. The invariant of the simulator had been loosened for it. | the reading of changed tests | An earlier fence than in 0.7.0. Fixed, and the invariant is restored. |
 | A server with a hung disk kept the leadership of a tuple shard. | simulator, seed 1000010275 at 7f7152a5 | The job stalls for as long as the disk hangs. [Fixed](bugs/hung-disk-keeps-leadership.md). |
-| A worker with one cut-off stream moved 6.5 s after the last call of its other streams, which had then finished. | simulator, seed 4000010099 at 7f7152a5 | A restart 3.5 s earlier than documented, of a worker that could not progress. The manual was wrong: the stall of any stream moves its worker, because that stream would otherwise wait for as long as the others make calls. |
+| A worker with one cut-off stream moved 6.5 s after the last call of its other streams, which had then finished. | simulator, seed 4000010099 at 7f7152a5 | A restart 3.5 s earlier than documented, of a worker that could not progress. The manual was wrong: the stall of any stream moves its worker, because that stream would otherwise wait for as long as the others make calls. `test_worker_stays_for_a_lease_after_the_last_call_of_any_stream` asserts the earlier wording, and is expected to fail. |
 | While 6,000 other processes on the machine called `sync`, every worker that needed an output sync stalled for 157 s, without a message. | the harness, by accident | That run failed `bounded_delay`. Processes now share one sync, and a long wait for it is reported. |
 
 An attack that failed: a server that starts while its rendezvous directory is not mounted leaves its stop record valid, so a copy from that stop is later trusted. It could

@@ -72,7 +72,7 @@ On separate machines, a server then read about 200 MB in the 28 s around the fir
 
 The hottest server still read 20 to 27 MB/s just after those checkpoints, when few bytes are live. In a model of that, the limit of twice the live bytes caused a pass at the first wave in two of four cases, also with
 [the pause](checkpoint-waves.md). Without that limit there was none, and the peak of the disk was 1.0 to 1.4 times as high. **That change is not in the code**, because it shifts seed 4000000013 of the simulator into an unrelated failure:
-the only agent is draining again 3 s after the operator has activated it, and the job never ends. The likely cause is a late copy of the `ChangeAgent` that drained it, which nothing recognizes as a repetition.
+the only agent is draining again 3 s after the operator has activated it, and the job never ends. The likely cause is a [late copy](bugs/late-drain-undoes-activation.md) of the `ChangeAgent` that drained it, which nothing recognizes as a repetition.
 
 ## Releases
 

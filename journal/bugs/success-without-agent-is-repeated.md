@@ -18,5 +18,7 @@ during the last sync, which therefore has a thread.
 - A report by every shim, or a wait for the next tick of the agent. Each would cost every exit a connection or up to 200 ms.
 
 **What remains.** A worker runs again if it exits in the 400 ms before the watchdog of a paused agent expires, or if the agent dies between the exit and its report. A gang still needs its agents.
+A report by the shim of its first machine would not suffice: the exit ends the renewals of every shim, so the lease of a dead agent could end the gang before the other machines have synced
+and reported. And a further machine learns of the exit only from its agent. `test_gang_that_succeeds_while_an_agent_is_down_runs_once` is expected to fail.
 
 **Tests.** `test_worker_that_succeeds_while_its_agent_is_down_runs_once`, `test_success_keeps_its_lease_while_a_filter_writes_and_the_agent_dies`.

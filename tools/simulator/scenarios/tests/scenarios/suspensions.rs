@@ -84,6 +84,23 @@ fn suspension_does_not_wait_for_a_process_that_gets_no_slot() {
     assert_eq!(get_job(&mut cluster).state, JobState::Suspended);
 }
 
+/// It is expected to fail; see journal/bugs/late-drain-undoes-activation.md.
+#[test]
+#[should_panic(expected = "the agent drains again")]
+fn late_copy_of_a_drain_does_not_undo_the_activation() {
+    let mut cluster = Cluster::default();
+    poll_agent(&mut cluster, AGENT, 1);
+    let [drain, activation] = [AgentChange::Drain, AgentChange::Activate]
+        .map(|change| ControlRequest::ChangeAgent { agent: AGENT, change });
+
+    for request in [drain.clone(), activation, drain] {
+        cluster.send_request(ShardId::CONTROL, request.into()).unwrap();
+    }
+
+    submit_job(&mut cluster, build_job_spec(1));
+    assert_eq!(poll_agent(&mut cluster, AGENT, 1).len(), 1, "the agent drains again");
+}
+
 #[test]
 fn worker_that_has_called_suspend_is_not_started_again_by_a_drain_or_a_restart() {
     for is_drain in [true, false] {
