@@ -15,6 +15,7 @@ use rustix::time::{
 };
 use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
+use tokio::task::coop::cooperative;
 
 /// A `timerfd`. Each change of its deadline costs a system call.
 #[derive(Debug)]
@@ -56,8 +57,10 @@ impl DescriptorTimer {
     }
 
     /// Waits until `deadline`. Cancel-safe.
+    ///
+    /// Like a sleep of tokio it spends the budget of its task, so a loop over a past `deadline` starves no other task.
     pub async fn sleep_until(&mut self, deadline: Instant) {
-        poll_fn(|context| self.poll_deadline(context, deadline)).await;
+        cooperative(poll_fn(|context| self.poll_deadline(context, deadline))).await;
     }
 }
 
@@ -77,6 +80,16 @@ mod tests {
             timer.sleep_until(Instant::now() + Duration::from_millis(150)).await;
         }
         assert!(metrics.worker_park_count(0) <= 3, "{}", metrics.worker_park_count(0));
+    }
+
+    #[tokio::test]
+    async fn loop_over_a_past_deadline_lets_other_tasks_run() {
+        let (mut timer, deadline) = (DescriptorTimer::new().unwrap(), Instant::now());
+        let other_task = tokio::spawn(async {});
+        for _ in 0..1_000 {
+            timer.sleep_until(deadline).await;
+        }
+        assert!(other_task.is_finished());
     }
 
     #[tokio::test]
