@@ -13,7 +13,7 @@ Two kinds of server caused most of the waiting.
 ## The congested server
 
 Its link queued for 0.5 to 1.2 s, and it retransmitted up to 8,500 segments a second. The cluster fell from 215,000 to 104,000 calls/s. Its load excused it, so it was blamed only after 5.4 s, as unreachable.
-One of its shards then stayed for over 4 s more. A transfer needs one and a half round trips within 600 ms, and a failed one was repeated after 5 s. That is inferred from the code; the test reproduces it from a delay of 800 ms on.
+One of its shards then [stayed for over 4 s more](bugs/failed-transfer-keeps-evicted-leader.md).
 
 | Option | Judgement |
 |---|---|
@@ -33,7 +33,11 @@ A model that did not write it capped the uplink of one of 12 local servers at 8 
 | Calls/s in the next 15 s | 8,001, 7,999, 7,999 | 4,429, 2,166, 7,999 |
 | Longest call, s | 1.7, 2.3, 2.1 | 2.7, 3.6, 1.9 |
 
-It also saw one pause of 1.5 s evict a server, and a shard with three capped replicas return to a blamed server. The call rate is a mean over 30 s, so the rule [misses a new load](bugs/congestion-of-a-new-load.md).
+It also saw a shard with three capped replicas return to a blamed server, and that the rule [missed a new load](bugs/congestion-of-a-new-load.md).
+
+**One pause of 1.5 s evicted a server** in that test. Among 12 servers or more, most links have one sample in the window of 2 s, and the pause delays three quarters of them. So the two thirds exclude only shorter pauses.
+That stays. Such a pause exceeds the election timeout, so the server has lost its leaderships already, and the eviction delays their return by 10 s. A gap in its heartbeats would not tell it from a link that queues for 1.2 s,
+and a second window would double the time in which a congested server holds up all processes.
 
 **On separate machines its gain was not isolated,** because the hosts cause these events at random. It evicted up to four servers in a run, whose shards stepped down 0.2 to 0.9 s later. It is no cure:
 

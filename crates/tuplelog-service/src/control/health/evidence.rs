@@ -25,6 +25,8 @@ pub(super) struct ServerReport {
     /// Until then, the probes that failed during its last restart, silence or refusal are still reported.
     pub distrusted_until: Uptime,
     pub usual_load: Load,
+    /// Until then, a report of `min_congested_call_rate` counts although `usual_load` is lower.
+    pub loaded_until: Uptime,
 }
 
 #[derive(Default)]
@@ -102,6 +104,10 @@ impl Evidence {
             row.usual_load = row.usual_load.combine_rates(report.load, |usual, rate| {
                 (usual as f64 * (1.0 - weight) + rate as f64 * weight) as u64
             });
+        }
+        // A congestion lowers the rate before the links show it.
+        if report.load.operations_per_second >= config.min_congested_call_rate {
+            row.loaded_until = now + 2 * config.confirmation_time;
         }
         let limit =
             row.usual_load.combine_rates(config.min_busy_load, |usual, min| min.max(usual / 2));

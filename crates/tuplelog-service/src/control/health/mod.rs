@@ -153,9 +153,13 @@ impl HealthTable {
         for store in congestion::find_congested_servers(config, links) {
             let (machine, report) = (Machine::Server(store), &evidence.server_reports[&store]);
             let is_evicted = evicted_servers.contains(&machine);
+            // A server has no calls during its eviction, and few if it is still congested afterwards.
+            let has_calls = now < report.loaded_until
+                || report.usual_load.operations_per_second >= config.min_congested_call_rate
+                || diagnoses.get(&machine).is_some_and(|row| row.fault == Some(LinkFault::Slow));
             if store == leader_store
                 || now < report.distrusted_until
-                || report.usual_load.operations_per_second < config.min_congested_call_rate
+                || !has_calls
                 || evicted_servers.len() + usize::from(!is_evicted) > max_count
                 || !topology.can_avoid_server(store, evicted_servers)
             {

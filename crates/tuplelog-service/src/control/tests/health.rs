@@ -475,13 +475,39 @@ fn congestion_evicts_at_once_and_at_most_a_tenth_of_the_busy_servers() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
 fn congestion_evicts_a_server_whose_load_is_new() {
-    let mut harness = start_with_load(20, 0);
-    let load = Load { operations_per_second: 1_000, bytes_per_second: 120 << 20 };
-    harness.network.loads.insert(get_server(1), load);
+    // The congestion itself can lower the rate below `min_congested_call_rate`.
+    for (call_rate, delay_seconds, expected_count) in
+        [(1_000, 0.0, 1), (100, 2.0, 1), (100, 7.0, 0)]
+    {
+        let mut harness = start_with_load(20, 0);
+        for (operations_per_second, seconds) in [(1_000, 1.0), (call_rate, delay_seconds)] {
+            let load = Load { operations_per_second, bytes_per_second: 120 << 20 };
+            harness.network.loads.insert(get_server(1), load);
+            assert_eq!(harness.run_and_list_blamed(seconds), []);
+        }
+        harness.network.machine_qualities.insert(get_server(1), build_delay(200));
+        assert_eq!(harness.run_and_list_blamed(2.0), [get_server(1)][..expected_count]);
+    }
+}
+
+#[test]
+fn congestion_evicts_a_server_again_after_a_change_of_the_control_leader() {
+    let mut harness = start_with_load(20, 3_000);
     harness.network.machine_qualities.insert(get_server(1), build_delay(200));
-    assert_eq!(harness.run_and_list_blamed(2.0), [get_server(1)], "known issue");
+    assert_eq!(harness.run_and_list_blamed(2.0), [get_server(1)]);
+    harness.network.loads.get_mut(&get_server(1)).unwrap().operations_per_second = 0;
+    harness.network.machine_qualities.clear();
+    harness.change_leader();
+    assert_eq!(harness.run_and_list_blamed(15.0), []);
+    harness.network.machine_qualities.insert(get_server(1), build_delay(200));
+    assert_eq!(harness.run_and_list_blamed(2.0), [get_server(1)]);
+
+    // The control leader forgets the eviction with its penalty.
+    harness.network.machine_qualities.clear();
+    assert_eq!(harness.run_and_list_blamed(330.0), []);
+    harness.network.machine_qualities.insert(get_server(1), build_delay(200));
+    assert_eq!(harness.run_and_list_blamed(2.0), []);
 }
 
 #[test]
