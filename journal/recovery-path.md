@@ -65,12 +65,19 @@ But the successor need not repeat a put that no one has confirmed, and the next 
 
 A wrong guess: that this would remove the slowest chunk shard from the last recovery. Workers pile up at a slow shard, so some of the lost ones were in a put to it, and must repeat that.
 
+### The link report of an agent
+
+An agent adds a link report to every fifth heartbeat, and its home forwards that up to 0.5 s later. The control leader counted it as a message from the time of its arrival, as it had counted the renewals.
+That probably explains the local detections of 10.2 and 10.3 s. The home now adds a renewal of the agent, which has an age, and the report then renews nothing. That needs no new message.
+
+The age is measured on one clock, from the arrival of the report at the home until the heartbeat is built, so it never exceeds the true one. The agent is therefore still silent for the whole lease.
+The report of an older server has no renewal, and counts from its arrival as before. The gain is up to 0.5 s if the control leader survives. It is shown with the service alone, and was not measured.
+
 ## What was not done
 
 | Idea | Gain | Why not |
 |---|---|---|
 | Count the election toward the lease | 0.7 s, if the rack has the control leader | The renewals in the heartbeats to the dead leader are lost or late, so the silence of a worker during the election is unknown. |
-| Count the forwarded link report of an agent from its own time | up to 0.5 s, if the control leader survives | It has the fault that the renewals had, and probably explains the local detections of 10.2 and 10.3 s. It was found last. |
 | Place replacements on machines without a run queue | about 1 s in the second run | The signal is transient, and the placement lasts for the rest of the job. |
 | Send the first request behind the hello | 1 of 4 round trips, on 3 or 4 connections | The version of the peer is unknown until its reply. |
 | Answer a frontier put from its rows, as a standby does | 2 round trips | The last workers are those whose put is incomplete. |

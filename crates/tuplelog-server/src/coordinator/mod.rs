@@ -324,6 +324,10 @@ impl Coordinator {
         }
         if let (LeaseHolder::Agent(agent), Some(report)) = (sender, report) {
             self.forward_link_report(Reporter::Agent(agent), report);
+            // The report renews the lease of its agent, and only a renewal is forwarded with its age.
+            if self.renewals.len() < MAX_RENEWAL_COUNT {
+                self.renewals.insert(sender, (now, None));
+            }
         }
         let (is_forwarding, list) = (self.is_forwarding(now), &self.server_list);
         (kind == HeartbeatKind::Query).then(|| HomeStatus {
@@ -872,6 +876,22 @@ mod tests {
             });
             assert_eq!(ages, Some(expected_ages));
         }
+    }
+
+    #[test]
+    fn link_report_of_an_agent_is_forwarded_with_a_renewal_from_its_arrival() {
+        let (start, sender) = (Instant::now(), LeaseHolder::Agent(AgentId(1)));
+        let mut coordinator = start_coordinator(start, 3);
+        for (delay_ms, report) in
+            [(0, Some(LinkReport::default())), (200, Some(LinkReport::default())), (400, None)]
+        {
+            let heartbeat =
+                Heartbeat { sender, report, kind: HeartbeatKind::Plain, list_digest: 0 };
+            coordinator
+                .handle_machine_heartbeat(start + Duration::from_millis(delay_ms), heartbeat);
+        }
+        let expected = (sender, (start + Duration::from_millis(200), None));
+        assert_eq!(coordinator.renewals, BTreeMap::from([expected]));
     }
 
     #[test]

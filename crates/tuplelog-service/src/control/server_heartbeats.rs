@@ -5,11 +5,12 @@
 
 use std::time::Duration;
 
-use tuplelog_protocol::cluster::{HeartbeatReply, ServerHeartbeat};
+use tuplelog_protocol::cluster::{HeartbeatReply, LeaseHolder, ServerHeartbeat};
 use tuplelog_protocol::control::{ControlRequest, ControlResponse};
 use tuplelog_protocol::directory::{
     DirectoryDigests, DirectoryUpdate, ServerContact, SourceMap, SourceTable,
 };
+use tuplelog_protocol::health::Reporter;
 use tuplelog_protocol::ids::{MapVersion, ShardId, StoreId};
 use tuplelog_state::control::ControlState;
 
@@ -56,6 +57,14 @@ impl ControlService {
                 self.progress.record_activity(leader.state(), holder, activity, now);
             }
             self.health.evidence.record_renewal(leader.state(), holder, age, now);
+        }
+        // A server of 0.11.0 forwards the report of an agent without a renewal, so its age is unknown.
+        for (reporter, _) in &heartbeat.health.forwarded_reports {
+            let Reporter::Agent(agent) = *reporter else { continue };
+            let holder = LeaseHolder::Agent(agent);
+            if heartbeat.renewals.binary_search_by_key(&holder, |(own, _)| *own).is_err() {
+                self.health.evidence.record_renewal(leader.state(), holder, Duration::ZERO, now);
+            }
         }
         let cluster = leader.state().cluster();
         let was_up = self.health.is_up(store, now);

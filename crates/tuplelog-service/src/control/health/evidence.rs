@@ -116,7 +116,6 @@ impl Evidence {
         }
         for (reporter, report) in &report.forwarded_reports {
             if let Reporter::Agent(agent) = *reporter {
-                self.agents.record_message(agent, Duration::ZERO, now);
                 self.partitioned_servers
                     .extend(report.reached_silent_store.map(|store| (store, now)));
                 if report.is_saturated {
@@ -185,12 +184,13 @@ impl Evidence {
         age: Duration,
         now: Uptime,
     ) {
+        let age = age.min(SERVERS.heartbeat_interval);
         self.record_shim(state, holder, Duration::ZERO, now);
         match holder {
-            LeaseHolder::Agent(agent) => self.agents.record_message(agent, Duration::ZERO, now),
+            LeaseHolder::Agent(agent) => self.agents.record_message(agent, age, now),
             LeaseHolder::Process(id, incarnation) => {
                 if let Some(owner) = state.get_lease_owner(id, incarnation) {
-                    self.processes.record_message(owner, age.min(SERVERS.heartbeat_interval), now);
+                    self.processes.record_message(owner, age, now);
                     self.renewal_arrivals.record_message(owner, Duration::ZERO, now);
                 }
             }

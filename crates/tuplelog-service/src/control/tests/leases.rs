@@ -92,6 +92,26 @@ fn lease_runs_from_the_renewal_and_not_from_the_heartbeat_that_relays_it() {
 }
 
 #[test]
+fn lease_of_an_agent_runs_from_its_link_report_if_the_server_sends_that_age() {
+    for (age_ms, lease_seconds) in
+        [(None, 10.0), (Some(0), 10.0), (Some(400), 9.6), (Some(5000), 9.5)]
+    {
+        let (mut harness, agent) = (start_job(10), AgentId(0));
+        kill_machine(&mut harness, agent.0);
+        harness.run_for_seconds(1.0);
+        let mut heartbeat = harness.build_heartbeat(harness.live_servers[&StoreId(0)].clone());
+        heartbeat.health.forwarded_reports = vec![(Reporter::Agent(agent), LinkReport::default())];
+        heartbeat.renewals = Vec::from_iter(age_ms.map(|_| (LeaseHolder::Agent(agent), None)));
+        let contents = (heartbeat, None, Vec::from_iter(age_ms.map(Duration::from_millis)));
+        harness.call_control(ControlRequest::ServerHeartbeatWithAges(contents.into()));
+        harness.run_for_seconds(lease_seconds - 0.1);
+        assert_eq!(count_moved_processes(&harness), 0, "{age_ms:?}");
+        harness.run_for_seconds(0.1);
+        assert_eq!(count_moved_processes(&harness), 8, "{age_ms:?}");
+    }
+}
+
+#[test]
 fn stalled_leader_expires_nothing() {
     let mut harness = start_job(4);
     harness.leader.now += Duration::from_secs(600);
