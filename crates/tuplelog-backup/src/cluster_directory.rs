@@ -12,11 +12,12 @@ use tuplelog_transport::{
 };
 
 use crate::error::{BackupError, Result, describe_io};
-use crate::files::{FileKind, FileRecord};
+use crate::files::{FileKind, FileRecord, PRIVATE_MODE};
 use crate::manifest::{Manifest, StoreCopy};
 
 /// The path of the data directory of a server is one of these, and its index.
 const SERVER_PREFIXES: [&str; 2] = ["data/server-", "servers/"];
+const SERVER_PARENTS: [&str; 2] = ["data", "servers"];
 const AGENT_PREFIXES: [&str; 2] = ["data/agent-", "agents/"];
 /// A restore generates these, and must not inherit them.
 const IDENTITY_NAMES: [&str; 8] = [
@@ -90,9 +91,7 @@ fn list_files(
         // Of an agent only the output of its workers is kept, and `processes` has the pids of local nodes.
         let is_transient = parent == Path::new("processes")
             || (find_suffix(parent, AGENT_PREFIXES).is_some() && !path.ends_with("output"));
-        if find_suffix(&path, SERVER_PREFIXES).is_some_and(|index| index.parse::<u32>().is_ok())
-            && entry.is_dir()
-        {
+        if find_server_index(&path).is_some() && entry.is_dir() {
             // It may be a link to another disk. The Slurm script counts even the empty ones.
             files
                 .push(FileRecord { path: path.clone(), kind: FileKind::Directory { mode: 0o700 } });
@@ -104,7 +103,7 @@ fn list_files(
                 continue;
             }
             let is_directory = matches!(record.kind, FileKind::Directory { .. });
-            let holds_nodes = ["data", "servers"].contains(&&*text) && entry.is_dir();
+            let holds_nodes = SERVER_PARENTS.contains(&&*text) && entry.is_dir();
             if is_directory || holds_nodes {
                 files.extend(is_directory.then_some(record));
                 list_files(root, &path, files, server_paths)?;
@@ -114,6 +113,24 @@ fn list_files(
         }
     }
     Ok(())
+}
+
+/// Turns each link in `files` that is the data directory of a server, or its parent, into an empty directory.
+///
+/// Such a link dangled when it was listed. Its disk can return, and belongs to the original cluster, so
+/// neither a restore nor the restored cluster may write through it.
+pub(crate) fn replace_server_links(files: &mut [FileRecord]) {
+    for FileRecord { path, kind } in files {
+        let is_parent = SERVER_PARENTS.iter().any(|parent| path == Path::new(parent));
+        if matches!(kind, FileKind::Link { .. }) && (is_parent || find_server_index(path).is_some())
+        {
+            *kind = FileKind::Directory { mode: PRIVATE_MODE };
+        }
+    }
+}
+
+fn find_server_index(path: &Path) -> Option<u32> {
+    find_suffix(path, SERVER_PREFIXES)?.parse().ok()
 }
 
 /// Returns the rest of `path` after one of `prefixes`, if that is within one component.
@@ -136,8 +153,7 @@ pub(crate) fn add_local_servers<'a>(
     server_paths: impl Iterator<Item = &'a str>,
 ) -> Result<()> {
     let Some(mut options) = LocalOptions::load(directory)? else { return Ok(()) };
-    let indexes = server_paths
-        .filter_map(|path| find_suffix(Path::new(path), SERVER_PREFIXES)?.parse::<u32>().ok());
+    let indexes = server_paths.filter_map(|path| find_server_index(Path::new(path)));
     options.server_count = indexes.map(|index| index + 1).fold(options.server_count, u32::max);
     Ok(options.save(directory)?)
 }

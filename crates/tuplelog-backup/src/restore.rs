@@ -16,7 +16,7 @@ use tuplelog_transport::{
 };
 
 use crate::backup::resolve_server_name;
-use crate::cluster_directory::{add_local_servers, iter_free_server_paths};
+use crate::cluster_directory::{add_local_servers, iter_free_server_paths, replace_server_links};
 use crate::document::{read_document, write_document};
 use crate::error::{BackupError, Result, describe_io};
 use crate::files::{PRIVATE_MODE, copy_files, sync_directory};
@@ -144,6 +144,7 @@ fn write_stores(
     stores: Vec<(String, RestoredStore)>,
     cluster_id: &str,
 ) -> Result<u64> {
+    replace_server_links(&mut manifest.files);
     let copied_bytes = copy_files(&mut manifest.list_transfers(root, directory))?;
     add_local_servers(directory, stores.iter().map(|(name, _)| name.as_str()))?;
     let results = map_in_parallel(CONCURRENT_STORE_COUNT, stores, |(name, store)| {

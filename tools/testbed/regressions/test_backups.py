@@ -9,8 +9,9 @@ from pathlib import Path
 import pytest
 
 import tuplelog
-from testbed.cluster import copy_directory
+from testbed.cluster import Cluster, copy_directory
 from testbed.processes import kill_processes
+from testbed.space import Space
 from testbed.waiting import wait_until
 
 TUPLE_COUNT = 50
@@ -300,3 +301,32 @@ def test_cluster_on_a_read_only_mount_is_copied_only_while_it_is_stopped(cluster
 
     cluster.run_checked("restore", "backup", "--dir", "new")
     check_restored_tuples(cluster)
+
+
+def read_tree(root):
+    return {path: path.is_file() and path.read_bytes() for path in root.rglob("*")}
+
+
+@pytest.mark.parametrize("is_disk_back", [False, True])
+@pytest.mark.parametrize("server_name", ["server-0", "server-2"])
+def test_restore_writes_through_no_link_of_a_missing_disk(cluster, server_name, is_disk_back):
+    root = cluster.working_directory
+    cluster.start("--agents", "0", "--", "--threads", "1")
+    put_tuples(cluster, "ocean")
+    cluster.stop()
+    disk_path, unmounted_path = root / "disk", root / "unmounted"
+    data_path = cluster.directory / "data" / server_name
+    data_path.rename(unmounted_path)
+    data_path.symlink_to(disk_path)
+    assert cluster.run("backup", "--dir", "cluster", "backup").returncode == 1
+    if is_disk_back:
+        unmounted_path.rename(disk_path)
+    expected_files = read_tree(disk_path)
+
+    restored = Cluster(root / "restored")
+    cluster.run_checked("restore", "backup", "--dir", "restored", "--accept-data-loss")
+
+    assert read_tree(disk_path) == expected_files
+    assert not (restored.directory / "data" / server_name).is_symlink()
+    restored.start()
+    assert len(Space(restored, "ocean").read_all((int, str))) == TUPLE_COUNT
