@@ -1,5 +1,6 @@
 //! Copies a space that has nothing to replay, with its tuples and checkpoints.
 
+use std::hash::{DefaultHasher, Hash, Hasher};
 use std::path::Path;
 use std::task::{Poll, ready};
 
@@ -10,6 +11,7 @@ use tuplelog_admin::{Admin, AdminError};
 use tuplelog_protocol::call::{LastCall, Match};
 use tuplelog_protocol::ids::{Incarnation, ShardId, SpaceId, TupleId};
 use tuplelog_protocol::inspect::{ProcessFilter, ProcessState, ProcessSummary};
+use tuplelog_protocol::key::TupleKey;
 use tuplelog_protocol::space::Space;
 use tuplelog_protocol::timing::COMMANDS;
 use tuplelog_transport::RequestError;
@@ -69,7 +71,8 @@ pub async fn copy_space<T>(
 
 impl SpaceCopy<'_> {
     /// External processes may make calls at any time. The copy is consistent if none has, from
-    /// before its checkpoint was copied until after the last tuple was.
+    /// before its checkpoint was copied until after the last tuple was. `job delete` removes the rows
+    /// of its processes, so the tuples are also listed a second time.
     async fn copy_contents(&self) -> anyhow::Result<()> {
         let processes = self.list_source_processes().await?;
         let originals = (processes.iter())
@@ -80,8 +83,9 @@ impl SpaceCopy<'_> {
             .map(|process| self.copy_process(process));
         copies.buffer_unordered(MAX_CONCURRENT_COPY_COUNT).try_collect::<()>().await?;
         let shards = stream::iter(0..self.source.tuple_shard_count).map(ShardId::tuple);
-        let copies = shards.map(|shard| self.copy_tuples(shard));
-        copies.buffer_unordered(MAX_CONCURRENT_COPY_COUNT).try_collect::<()>().await?;
+        let copies = shards.map(async |shard| anyhow::Ok((shard, self.copy_tuples(shard).await?)));
+        let hashes: Vec<_> =
+            copies.buffer_unordered(MAX_CONCURRENT_COPY_COUNT).try_collect().await?;
         let checks = stream::iter(originals).map(|process| self.check_log(process));
         checks.buffer_unordered(MAX_CONCURRENT_COPY_COUNT).try_collect::<()>().await?;
         let get_version = |row: &ProcessSummary| {
@@ -91,7 +95,36 @@ impl SpaceCopy<'_> {
             let is_unchanged = processes.get(index).map(get_version) == Some(get_version(row));
             ensure!(is_unchanged, describe_change(row));
         }
+        let checks = stream::iter(hashes).map(|(shard, hash)| self.check_tuples(shard, hash));
+        checks.buffer_unordered(MAX_CONCURRENT_COPY_COUNT).try_collect().await
+    }
+
+    /// Fails unless `shard` still has the tuples whose ids have `expected_hash`.
+    async fn check_tuples(&self, shard: ShardId, expected_hash: u64) -> anyhow::Result<()> {
+        ensure!(
+            self.visit_tuples(shard, async |_| Ok(())).await? == expected_hash,
+            "the tuples of space {:?} have changed during the copy; let no job use it, and try again",
+            self.source.name
+        );
         Ok(())
+    }
+
+    /// Passes each page of the tuples of `shard` to `visit`, and returns the hash of their ids.
+    async fn visit_tuples(
+        &self,
+        shard: ShardId,
+        mut visit: impl AsyncFnMut(&[(TupleKey, Match)]) -> anyhow::Result<()>,
+    ) -> anyhow::Result<u64> {
+        let mut hasher = DefaultHasher::new();
+        let mut next_page = Some(TupleId(0));
+        while let Some(start) = next_page {
+            let (page, next) =
+                list_tuple_page(self.admin, shard, self.source.id, None, start).await?;
+            page.iter().for_each(|(_, matched)| matched.tuple.hash(&mut hasher));
+            visit(&page).await?;
+            next_page = next;
+        }
+        Ok(hasher.finish())
     }
 
     async fn list_source_processes(&self) -> anyhow::Result<Vec<ProcessSummary>> {
@@ -141,16 +174,13 @@ impl SpaceCopy<'_> {
         Ok(copy.copy_restored_checkpoint(&original).await?)
     }
 
-    /// The tuples of one routing key are on one shard, and keep their order.
-    async fn copy_tuples(&self, shard: ShardId) -> anyhow::Result<()> {
+    /// The tuples of one routing key are on one shard, and keep their order. Returns the hash of their ids.
+    async fn copy_tuples(&self, shard: ShardId) -> anyhow::Result<u64> {
         let name = format!("branch-{:016x}", fastrand::u64(..));
         let mut writer = self.open_copy(&name, 0, LastCall::default()).await?;
-        let mut next_page = Some(TupleId(0));
-        while let Some(start) = next_page {
-            let (page, next) =
-                list_tuple_page(self.admin, shard, self.source.id, None, start).await?;
+        let copy_page = async |page: &[(TupleKey, Match)]| {
             let (mut batch, mut batch_bytes) = (Vec::new(), 0);
-            for row in &page {
+            for row in page {
                 let file = StoredFile::from_match(self.admin, row);
                 if file.is_some() || batch_bytes >= BATCH_BYTES {
                     self.copy_batch(&mut writer, shard, std::mem::take(&mut batch)).await?;
@@ -163,10 +193,11 @@ impl SpaceCopy<'_> {
                     batch.push(&row.1);
                 }
             }
-            self.copy_batch(&mut writer, shard, batch).await?;
-            next_page = next;
-        }
-        Ok(writer.finish().await?)
+            self.copy_batch(&mut writer, shard, batch).await
+        };
+        let hash = self.visit_tuples(shard, copy_page).await?;
+        writer.finish().await?;
+        Ok(hash)
     }
 
     async fn copy_batch(
