@@ -6,6 +6,7 @@
 
 **Cause, by reading.** The new routes wait behind up to 32 MiB of fetched tuples on the same connections. Arriving bytes postpone the stall only of a fetch, or of a request that has a target.
 
-**Open.** No fix was tried. A longer deadline avoids it.
+**Open.** No fix was built. A longer deadline avoids it. The error names a tuple shard without a leader, so the stalled request is probably a part of the call, and no fetch.
+`Fetcher::received_at` could postpone that stall too. But any partial message sets it, so long replies to route queries might then postpone the deadline of every call to a lost shard. A fix needs a time that only the payloads of the call advance.
 
 **Test.** The expected failure `test_long_download_continues_after_the_loss_of_a_server`.
