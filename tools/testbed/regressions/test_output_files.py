@@ -237,6 +237,40 @@ def test_background_upload_on_a_half_closed_socket_is_not_killed(
     assert read_file(space, "archive") == "result\n"
 
 
+def create_request_script(reply_delay_seconds: int, wait_statement: str) -> str:
+    """Returns a script whose background job writes `archive` after the reply to a small request."""
+    program = f"""if True:
+        import select, socket, threading
+        listener = socket.create_server(('127.0.0.1', 0))
+        sender = socket.create_connection(listener.getsockname())
+        receiver = listener.accept()[0]
+        sender.sendall(b'request'), receiver.recv(100)
+        threading.Timer({reply_delay_seconds}, receiver.sendall, [b'reply']).start()
+        {wait_statement}
+    """
+    return f'({sys.executable} -c "{program}" && echo result > "$home/archive") &'
+
+
+@pytest.mark.parametrize(
+    "wait_statement",
+    ["sender.recv(100)", "sender.shutdown(socket.SHUT_WR), select.select([sender], [], [])"],
+    ids=["recv", "half_closed_select"],
+)
+def test_background_sender_that_awaits_a_reply_is_not_killed(
+    space: Space, wait_statement: str
+) -> None:
+    """The reply takes longer than a monitor may sleep in total."""
+    run_script(space, f"--max-failures 1 {IN_SCRATCH}", create_request_script(25, wait_statement))
+    assert read_file(space, "archive") == "result\n"
+
+
+def test_script_that_leaves_a_tunnel_finishes_within_its_progress_timeout(space: Space) -> None:
+    options = f"--max-failures 1 --progress-timeout 30s {IN_SCRATCH}"
+    space.submit_job(*create_arguments(space, options, create_request_script(1000, "sender.recv(1)")))
+    wait_until(lambda: space.get_job_state() != "running", 180)
+    assert space.get_job_state() == "finished"
+
+
 @pytest.mark.parametrize("monitor", ["sleep 1000", "while sleep 0.5; do ps -e > processes; done"])
 def test_script_that_leaves_a_monitor_in_the_background_finishes(
     space: Space, monitor: str

@@ -206,7 +206,7 @@ impl Supervisor {
                 status = child.wait() => {
                     let status = status?;
                     if status.success() {
-                        wait_for_background_processes(listener).await?;
+                        wait_for_background_processes(listener, &self.process).await?;
                         self.dangling_links.check_resolved()?;
                     }
                     return Ok(Some(status));
