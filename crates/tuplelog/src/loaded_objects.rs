@@ -5,18 +5,22 @@ use std::{mem, slice};
 
 const DT_STRTAB: usize = 5;
 const DT_STRSZ: usize = 10;
+const DT_SONAME: usize = 14;
 
 pub(crate) struct LoadedObject<'a> {
     /// That of the executable is empty.
     pub path: &'a CStr,
+    /// Its `DT_SONAME`, or nothing. `path` may be a link with another name, such as `libcblas.so.3` for OpenBLAS.
+    pub soname: &'a [u8],
     /// The names of its imported and exported symbols, each with a null byte.
     symbol_names: &'a [u8],
 }
 
 impl LoadedObject<'_> {
+    /// Returns whether the file name of `path`, or `soname`, starts with `prefix`.
     pub fn has_file_name_prefix(&self, prefix: &str) -> bool {
         let name = self.path.to_bytes().rsplit(|&byte| byte == b'/').next();
-        name.is_some_and(|name| name.starts_with(prefix.as_bytes()))
+        name.into_iter().chain([self.soname]).any(|name| name.starts_with(prefix.as_bytes()))
     }
 
     /// Returns whether the name of an imported or exported symbol ends with `suffix`.
@@ -41,8 +45,12 @@ pub(crate) fn visit_loaded_objects(mut visit: &mut dyn FnMut(LoadedObject<'_>)) 
         unsafe {
             let (path, symbol_names) =
                 (CStr::from_ptr((*object).dlpi_name), find_string_table(&*object));
+            let soname = find_dynamic_value(&*object, DT_SONAME)
+                .and_then(|offset| CStr::from_bytes_until_nul(symbol_names.get(offset..)?).ok())
+                .map_or(&[][..], CStr::to_bytes);
             (*visit.cast::<&mut dyn FnMut(LoadedObject<'_>)>())(LoadedObject {
                 path,
+                soname,
                 symbol_names,
             });
         }
@@ -56,24 +64,30 @@ pub(crate) fn visit_loaded_objects(mut visit: &mut dyn FnMut(LoadedObject<'_>)) 
 /// # Safety
 ///
 /// `object` must be loaded.
-unsafe fn find_string_table(object: &libc::dl_phdr_info) -> &[u8] {
+unsafe fn find_dynamic_value(object: &libc::dl_phdr_info, expected_tag: usize) -> Option<usize> {
     // SAFETY: the headers and the dynamic segment are mapped. The latter is a list of tags with values, which
     // ends with tag 0.
     unsafe {
         let headers = slice::from_raw_parts(object.dlpi_phdr, object.dlpi_phnum.into());
-        let Some(header) = headers.iter().find(|header| header.p_type == libc::PT_DYNAMIC) else {
-            return &[];
-        };
+        let header = headers.iter().find(|header| header.p_type == libc::PT_DYNAMIC)?;
         let base = object.dlpi_addr as usize;
         let entries = base.wrapping_add(header.p_vaddr as usize) as *const [usize; 2];
-        let find_value = |expected_tag| {
-            let entries = (0..).map(|index| *entries.add(index));
-            entries.take_while(|[tag, _]| *tag != 0).find(|[tag, _]| *tag == expected_tag)
-        };
-        let Some(([_, address], [_, length])) = find_value(DT_STRTAB).zip(find_value(DT_STRSZ))
-        else {
-            return &[];
-        };
+        let entries = (0..).map(|index| *entries.add(index));
+        entries
+            .take_while(|[tag, _]| *tag != 0)
+            .find_map(|[tag, value]| (tag == expected_tag).then_some(value))
+    }
+}
+
+/// # Safety
+///
+/// `object` must be loaded.
+unsafe fn find_string_table(object: &libc::dl_phdr_info) -> &[u8] {
+    // SAFETY: the string table of a loaded object is mapped.
+    unsafe {
+        let table = find_dynamic_value(object, DT_STRTAB).zip(find_dynamic_value(object, DT_STRSZ));
+        let Some((address, length)) = table else { return &[] };
+        let base = object.dlpi_addr as usize;
         // The loader relocates the address only if the segment is writable.
         let address = if address < base { base.wrapping_add(address) } else { address };
         slice::from_raw_parts(address as *const u8, length)

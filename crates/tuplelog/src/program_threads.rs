@@ -12,6 +12,7 @@ use std::time::{Duration, Instant};
 use std::{io, mem, ptr, thread};
 
 use crate::host_program::spawn_isolated_thread;
+use crate::loaded_objects::visit_loaded_objects;
 
 /// The prefixes of the libraries whose threads run only library code.
 const SELF_CONTAINED_LIBRARIES: [&str; 16] = [
@@ -162,10 +163,19 @@ fn is_library_routine(address: usize) -> bool {
         if libc::dladdr(address as *const c_void, &mut symbol) == 0 || symbol.dli_fname.is_null() {
             return false;
         }
-        let path = CStr::from_ptr(symbol.dli_fname).to_string_lossy();
-        let name = path.rsplit('/').next().unwrap_or_default();
-        if !OPENMP_LIBRARIES.iter().any(|prefix| name.starts_with(prefix)) {
-            return SELF_CONTAINED_LIBRARIES.iter().any(|prefix| name.starts_with(prefix));
+        let (path, mut is_openmp, mut is_self_contained) =
+            (CStr::from_ptr(symbol.dli_fname), false, false);
+        visit_loaded_objects(&mut |object| {
+            if object.path == path {
+                let has_prefix = |prefixes: &[&str]| {
+                    prefixes.iter().any(|prefix| object.has_file_name_prefix(prefix))
+                };
+                (is_openmp, is_self_contained) =
+                    (has_prefix(&OPENMP_LIBRARIES), has_prefix(&SELF_CONTAINED_LIBRARIES));
+            }
+        });
+        if !is_openmp {
+            return is_self_contained;
         }
         let library = libc::dlopen(symbol.dli_fname, libc::RTLD_LAZY | libc::RTLD_NOLOAD);
         if library.is_null() {

@@ -137,6 +137,36 @@ def test_checkpoint_flushes_a_netcdf_file(space: Space, mode: str) -> None:
     assert run_client(space, "./a.out", mode, "read").stdout == "4000"
 
 
+IDLE_THREAD_SOURCE = r"""
+#include <pthread.h>
+#include <unistd.h>
+static void *wait_forever(void *unused) { for (;;) pause(); }
+__attribute__((constructor)) static void start_thread(void) {
+  pthread_t thread;
+  pthread_create(&thread, NULL, wait_forever, NULL);
+}
+"""
+
+
+@pytest.mark.parametrize(
+    ("soname", "is_flushed"), [("libopenblas.so.0", True), ("libmodel.so.0", False)]
+)
+def test_library_that_is_loaded_through_a_link_is_identified_by_its_soname(
+    space: Space, soname: str, is_flushed: bool
+) -> None:
+    """In conda, NumPy loads OpenBLAS as `libcblas.so.3`."""
+    directory = space.cluster.working_directory
+    (directory / "model.c").write_text(NETCDF_SOURCE)
+    (directory / "thread.c").write_text(IDLE_THREAD_SOURCE)
+    run_shell(f"""
+        cd {directory}; cc model.c $(pkg-config --cflags --libs tuplelog netcdf)
+        cc -shared -fPIC -pthread thread.c -Wl,-soname,{soname} -o {soname}; ln -s {soname} libcblas.so.3
+    """)
+    result = run_client(space, "env", "LD_PRELOAD=./libcblas.so.3", "./a.out", "0")
+    assert result.returncode == -9, result
+    assert (run_client(space, "./a.out", "0", "read").stdout == "4000") == is_flushed
+
+
 # Only rank 0 saves, beside a parallel file. It fails unless that has flushed its serial file.
 PARALLEL_HDF5_SOURCE = r"""
 #include <assert.h>
