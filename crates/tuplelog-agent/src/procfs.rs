@@ -108,6 +108,11 @@ pub fn has_variables(pid: Pid, variables: &[(&str, &str)]) -> bool {
     })
 }
 
+/// Returns the value of the variable `name` with which the process `pid` was started.
+pub fn read_variable(pid: RawPid, name: &str) -> Option<String> {
+    Process::new(pid).ok()?.environ().ok()?.remove(OsStr::new(name))?.into_string().ok()
+}
+
 /// Returns whether the process `pid` was started with one of `names`, and has not inherited it from this one.
 pub fn has_other_variable(pid: RawPid, names: &[&str]) -> bool {
     let environment = Process::new(pid).and_then(|process| process.environ()).unwrap_or_default();

@@ -68,11 +68,13 @@ def test_cleanup_after_a_failure_finishes_no_external_process(
     assert not is_finished(space, name)
 
 
-def test_pipeline_hides_no_failure_of_a_rank_of_a_gang(cluster: Cluster, is_control: bool) -> None:
-    """The launcher of a gang is no ancestor of its ranks."""
+def test_pipeline_hides_no_failure_beside_a_stream_on_a_further_machine(
+    cluster: Cluster, is_control: bool
+) -> None:
+    """Only the shim of the first machine can watch the launcher, and it sees no `finish`."""
     cluster.start("--servers", "1", "--agents", "2")
     script = "set -o pipefail; " * is_control + 'mpiexec -n 2 "$0" -c "$1" | cat'
-    command = ["bash", "-c", script, sys.executable, create_program("sys.exit(1)")]
+    command = ["bash", "-c", script, sys.executable, create_program("sys.exit(1)", opener_rank=1)]
     result = Space(cluster, "gang").run_job("--max-failures=1", "--machine-count=2", "--", *command)
     assert result.returncode != 0
 

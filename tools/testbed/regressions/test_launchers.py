@@ -6,6 +6,7 @@ import sys
 
 import pytest
 
+from testbed.cluster import Cluster
 from testbed.space import Space
 
 KERNEL_VERSION = tuple(map(int, re.findall(r"\d+", platform.release())[:2]))
@@ -19,12 +20,12 @@ DETACHING_SCRIPTS = {
 }
 
 
-def create_program(statement: str) -> str:
-    """Rank 1 has no stream, and runs `statement` after the exit of rank 0."""
+def create_program(statement: str, opener_rank: int = 0) -> str:
+    """The other rank has no stream, and runs `statement` after the exit of `opener_rank`."""
     return f"""if True:
         import os, pathlib, sys, time, tuplelog
         path = pathlib.Path("opener")
-        if os.environ["PMI_RANK"] == "0":
+        if os.environ["PMI_RANK"] == "{opener_rank}":
             tuplelog.open().finish()
             path.symlink_to(f"/proc/{{os.getpid()}}")
         else:
@@ -70,6 +71,29 @@ def test_status_of_an_unreaped_launcher_counts(
     result = space.run_job("--max-failures=1", "--", *command)
     assert (result.returncode != 0) == bool(exit_code), result.stderr
     assert ("its MPI launcher failed" in result.stderr) == bool(exit_code)
+
+
+@pytest.mark.skipif(KERNEL_VERSION < (6, 15), reason="a pidfd has no exit status")
+@pytest.mark.parametrize(
+    ("script", "statement", "is_failure"),
+    [
+        (f"{LAUNCH} | cat", "sys.exit(1)", True),
+        (f"{LAUNCH} | cat", "os.kill(os.getpid(), 9)", True),
+        (f"{LAUNCH} | cat", "os._exit(0)", False),
+        (f"({LAUNCH}; false) | cat", "pass", False),
+        (f"mpiexec -n 2 false; {LAUNCH}; mpiexec -n 2 false; true", "pass", False),
+    ],
+    ids=["exit", "kill", "_exit", "subshell", "other-launches"],
+)
+def test_pipeline_hides_no_failure_of_a_rank_of_a_gang(
+    cluster: Cluster, script: str, statement: str, is_failure: bool
+) -> None:
+    """The launcher of a gang is no ancestor of its ranks."""
+    cluster.start("--servers", "1", "--agents", "2")
+    command = ["bash", "-c", script, sys.executable, create_program(statement)]
+    result = Space(cluster, "gang").run_job("--max-failures=1", "--machine-count=2", "--", *command)
+    assert (result.returncode != 0) == is_failure, result.stderr
+    assert ("its MPI launcher failed" in result.stderr) == is_failure
 
 
 def test_worker_does_not_finish_by_killing_a_rank(space: Space) -> None:

@@ -11,9 +11,9 @@ use tuplelog_protocol::job::environment;
 use tuplelog_protocol::timing::NETWORK;
 use tuplelog_transport::ConnectError;
 
-use super::GangFiles;
 use super::messages::{LaunchConnection, LaunchRequest, LaunchResponse, create_dialer, read_piece};
 use super::prologue::create_prologue;
+use super::{CALLER_PID_VARIABLE, GangFiles};
 
 /// The end of the name under which the executable of an agent must call [`run_launch_command`].
 pub const LAUNCH_COMMAND_NAME: &str = "tuplelog-launch";
@@ -62,7 +62,13 @@ async fn launch_command(
     }
     let working_directory = env::current_dir().ok();
     let is_local = |name: &OsStr| name.to_str().is_some_and(is_local_variable);
-    let environment = Vec::from_iter(env::vars_os().filter(|(name, _)| !is_local(name)));
+    let mut environment = Vec::from_iter(env::vars_os().filter(|(name, _)| !is_local(name)));
+    let own_index = env::var(environment::LAUNCHED_MACHINE_INDEX)
+        .or_else(|_| env::var(environment::MACHINE_INDEX));
+    let own_endpoint = own_index.ok().and_then(|index| endpoints.get(index.parse::<usize>().ok()?));
+    let caller_pid =
+        own_endpoint.filter(|own| own.host == endpoint.host).map(|_| process::id().to_string());
+    environment.push((CALLER_PID_VARIABLE.into(), caller_pid.unwrap_or_default().into()));
     let mut command = create_prologue(&files, working_directory.as_deref(), is_local_variable)?;
     command.push(words.join(OsStr::new(" ")));
     let run_command = async {

@@ -64,7 +64,8 @@ const DEFAULT_VARIABLES: [(&str, &str); 2] = [
 
 /// Returns whether an agent sets the variable `name` for the MPI launchers of one gang.
 pub fn is_launcher_variable(name: &str) -> bool {
-    PATH_VARIABLES.iter().chain(&FIXED_VARIABLES).any(|(other, _)| *other == name)
+    name == super::CALLER_PID_VARIABLE
+        || PATH_VARIABLES.iter().chain(&FIXED_VARIABLES).any(|(other, _)| *other == name)
 }
 
 /// Their paths differ only in the extension.

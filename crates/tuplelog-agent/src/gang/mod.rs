@@ -24,6 +24,10 @@ pub use self::files::is_launcher_variable;
 pub(crate) use self::peers::GangPeers;
 pub use self::server::{LAUNCH_SERVER_SUBCOMMAND, run_launch_server};
 
+/// The process id of the launch command that has started a command on its own machine, and otherwise empty. It ties
+/// a rank to its MPI launcher, which is no ancestor of it.
+pub(crate) const CALLER_PID_VARIABLE: &str = "TUPLELOG_LAUNCH_CALLER_PID";
+
 /// What an agent records about its machine of a gang.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct GangMetadata {

@@ -3,12 +3,13 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use rustix::process::RawPid;
+use rustix::process::{RawPid, getpid};
 use tuplelog_protocol::job::ExitCause;
 use tuplelog_protocol::timing::SUPERVISION;
 
 use super::launcher::Launcher;
-use crate::procfs::{has_other_variable, iterate_ancestors};
+use crate::gang::CALLER_PID_VARIABLE;
+use crate::procfs::{has_other_variable, iterate_ancestors, read_variable};
 
 /// MPICH sets the first for each rank, and Open MPI the second.
 const RANK_VARIABLES: [&str; 2] = ["PMI_RANK", "PMIX_RANK"];
@@ -48,10 +49,32 @@ impl ProgramMonitor {
 
     pub fn record_finish(&mut self, pid: RawPid, stream_index: u32) {
         self.finished_streams.insert(pid, stream_index);
-        let launcher = (std::iter::once(pid).chain(iterate_ancestors(&pid)))
-            .take_while(|&other| other != self.worker_pid)
-            .find_map(|other| Some((other, (Launcher::open(other)?, stream_index))));
+        let lineage = self.list_lineage(pid);
+        let open_launcher = |&other: &RawPid| Some((other, (Launcher::open(other)?, stream_index)));
+        let launcher = lineage
+            .iter()
+            .find_map(open_launcher)
+            .or_else(|| self.list_caller_lineage(&lineage)?.iter().find_map(open_launcher));
         self.launchers.extend(launcher);
+    }
+
+    /// Lists `pid` and then its ancestors, below the command or the shim.
+    fn list_lineage(&self, pid: RawPid) -> Vec<RawPid> {
+        let root_pids = [self.worker_pid, getpid().as_raw_pid()];
+        let lineage = std::iter::once(pid).chain(iterate_ancestors(&pid));
+        lineage.take_while(|other| !root_pids.contains(other)).collect()
+    }
+
+    /// In a gang, lists the lineage of the launch command of this machine that has started `lineage`. The outermost
+    /// value counts, because a launcher may pass its own variables to its ranks.
+    fn list_caller_lineage(&self, lineage: &[RawPid]) -> Option<Vec<RawPid>> {
+        let value =
+            lineage.iter().rev().find_map(|&pid| read_variable(pid, CALLER_PID_VARIABLE))?;
+        let (caller_pid, shim_pid) = (value.parse().ok()?, getpid().as_raw_pid());
+        // A caller in another PID namespace has reported the id of an unrelated process.
+        iterate_ancestors(&caller_pid)
+            .any(|other| other == shim_pid)
+            .then(|| self.list_lineage(caller_pid))
     }
 
     pub fn record_exit(&mut self, pid: RawPid, code: i32) {
