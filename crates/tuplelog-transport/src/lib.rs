@@ -77,7 +77,7 @@ pub use fork::{defer_fork, get_fork_count, register_fork_handlers};
 pub use handshake::{NodeId, Purpose};
 pub use listener::{Accepted, Incoming, Listener};
 pub use local_socket::{LocalListener, LocalSocket};
-pub use output_monitor::{OutputMonitor, count_write_errors};
+pub use output_monitor::{NetworkOutput, OutputMonitor, count_write_errors};
 pub use output_scope::OutputScope;
 pub use publication::Publication;
 pub use restricted::Restriction;

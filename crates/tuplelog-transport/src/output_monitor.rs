@@ -4,12 +4,15 @@
 //! makes those checks for all that wait for it.
 //!
 //! Only the working directory and the declared directories stay open, since a descriptor prevents an unmount.
-//! Every other local file system is opened for each check.
+//! Every other local file system is opened for each check. Any other network file system is checked only through
+//! a file that this OS process has open for writing, because opening an idle, hung mount blocks.
 
 use std::collections::BTreeMap;
 use std::ffi::OsString;
 use std::fs::{self, File};
 use std::io;
+use std::mem::MaybeUninit;
+use std::os::fd::RawFd;
 use std::os::unix::ffi::OsStringExt;
 use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
@@ -23,6 +26,19 @@ use crate::write_errors::{DescriptorAge, Device, WriteErrorCount};
 
 /// The local file systems whose mounts have no block device number.
 const POOLED_FILE_SYSTEM_TYPES: [&[u8]; 3] = [b"bcachefs", b"btrfs", b"zfs"];
+
+/// The other file systems without a block device number that need no check of their own.
+const VIRTUAL_FILE_SYSTEM_TYPES: [&[u8]; 7] =
+    [b"cgroup2", b"hugetlbfs", b"overlay", b"proc", b"ramfs", b"sysfs", b"tmpfs"];
+
+/// A network file system, with a descriptor of the program that writes to it.
+#[derive(Debug)]
+pub struct NetworkOutput {
+    device: Device,
+    mount_path: PathBuf,
+    /// It may have been closed since. The close of a duplicate would release the POSIX locks of the program.
+    descriptor: RawFd,
+}
 
 struct OpenDirectory {
     path: PathBuf,
@@ -52,6 +68,8 @@ pub struct OutputMonitor {
     baseline: WriteErrorCount,
     /// At most one for each device.
     directories: Mutex<Vec<OpenDirectory>>,
+    /// The first error of a [`NetworkOutput`]. It is locked during their check, since only one `syncfs` gets an error.
+    network_error: Mutex<Option<(PathBuf, Errno)>>,
 }
 
 /// Returns the baseline of a monitor that is opened later.
@@ -78,7 +96,12 @@ impl OutputMonitor {
             OutputScope::Machine => Vec::from_iter(OpenDirectory::open(working_directory)),
             OutputScope::Directories(paths) => paths.iter().filter_map(open_ancestor).collect(),
         };
-        let monitor = Self { scope, baseline, directories: Mutex::default() };
+        let monitor = Self {
+            scope,
+            baseline,
+            directories: Mutex::default(),
+            network_error: Mutex::default(),
+        };
         directories.into_iter().for_each(|directory| monitor.retain_directory(directory));
         monitor
     }
@@ -101,6 +124,58 @@ impl OutputMonitor {
             (monitor.scope.clone(), monitor.baseline, devices)
         };
         describe(self) == describe(other)
+    }
+
+    /// Lists the network file systems of the output files of this OS process that no sync checks. It sends no
+    /// request to their servers.
+    pub fn list_network_outputs(&self) -> Vec<NetworkOutput> {
+        if self.scope != OutputScope::Machine {
+            return Vec::new();
+        }
+        let entries = fs::read_dir("/proc/self/fd").into_iter().flatten();
+        let mut descriptors = Vec::from_iter(entries.filter_map(|entry| {
+            let descriptor = entry.ok()?.file_name().to_str()?.parse().ok()?;
+            Some((read_anonymous_output_device(descriptor)?, descriptor))
+        }));
+        // A sync in progress has the lock, and a further check is harmless.
+        if let Ok(directories) = self.directories.try_lock() {
+            descriptors.retain(|(device, _)| directories.iter().all(|own| own.device != *device));
+        }
+        if descriptors.is_empty() {
+            return Vec::new();
+        }
+        let mountinfo = fs::read("/proc/self/mountinfo").unwrap_or_default();
+        let mut outputs = Vec::new();
+        for mount in parse_mounts(&mountinfo).filter(|mount| mount.kind == MountKind::Network) {
+            let index = descriptors.iter().position(|(device, _)| *device == mount.device);
+            if let Some((device, descriptor)) = index.map(|index| descriptors[index]) {
+                descriptors.retain(|(other, _)| *other != device);
+                outputs.push(NetworkOutput { device, mount_path: mount.path, descriptor });
+            }
+        }
+        outputs
+    }
+
+    /// Returns whether [`Self::sync_network_outputs`] has failed or is in progress.
+    pub fn may_have_network_error(&self) -> bool {
+        !self.network_error.try_lock().is_ok_and(|error| error.is_none())
+    }
+
+    /// Syncs `outputs`, and fails if this or an earlier call has found a write error.
+    pub fn sync_network_outputs(&self, outputs: &[NetworkOutput]) -> io::Result<()> {
+        let mut first_error = self.network_error.lock().unwrap_or_else(PoisonError::into_inner);
+        for NetworkOutput { device, mount_path, descriptor } in outputs {
+            // SAFETY: `syncfs` takes no pointer, and accepts a closed descriptor.
+            let has_failed = unsafe { libc::syncfs(*descriptor) } != 0;
+            let errno = Errno::from_io_error(&io::Error::last_os_error());
+            if let Some(errno) = errno.filter(|&errno| has_failed && errno != Errno::BADF) {
+                get_write_errors().record_error(*device, errno);
+            }
+            if let Some(errno) = get_write_errors().find_error(*device, self.baseline) {
+                first_error.get_or_insert((mount_path.clone(), errno));
+            }
+        }
+        first_error.as_ref().map_or(Ok(()), |(path, errno)| Err(describe_write_error(path, *errno)))
     }
 
     /// Blocks until every earlier write to the file systems of its scope is durable.
@@ -173,9 +248,7 @@ impl OutputMonitor {
         file_systems.extend(self.list_mounts());
         file_systems.into_iter().try_for_each(|(device, path)| {
             let Some(errno) = errors.find_error(device, self.baseline) else { return Ok(()) };
-            let cause = io::Error::from(errno);
-            let message = format!("a write to the file system of {path:?} has failed: {cause}");
-            Err(io::Error::new(cause.kind(), message))
+            Err(describe_write_error(&path, errno))
         })
     }
 
@@ -187,6 +260,37 @@ impl OutputMonitor {
             OutputScope::Directories(_) => Vec::new(),
         }
     }
+}
+
+fn describe_write_error(path: &Path, errno: Errno) -> io::Error {
+    let cause = io::Error::from(errno);
+    let message = format!("a write to the file system of {path:?} has failed: {cause}");
+    io::Error::new(cause.kind(), message)
+}
+
+/// Returns the device of `descriptor`, if that is a named regular file that is open for writing, and has no block device.
+fn read_anonymous_output_device(descriptor: RawFd) -> Option<Device> {
+    let mut status = MaybeUninit::<libc::statx>::zeroed();
+    let (flags, mask) =
+        (libc::AT_EMPTY_PATH | libc::AT_STATX_DONT_SYNC, libc::STATX_TYPE | libc::STATX_NLINK);
+    // SAFETY: zeros are a valid `statx`, and the kernel writes only that. Both calls accept a closed descriptor.
+    let status = unsafe {
+        let access_mode = libc::fcntl(descriptor, libc::F_GETFL) & libc::O_ACCMODE;
+        (matches!(access_mode, libc::O_WRONLY | libc::O_RDWR)
+            && libc::syscall(
+                libc::SYS_statx,
+                descriptor,
+                c"".as_ptr(),
+                flags,
+                mask,
+                status.as_mut_ptr(),
+            ) == 0)
+            .then(|| status.assume_init())?
+    };
+    let is_named_file =
+        u32::from(status.stx_mode) & libc::S_IFMT == libc::S_IFREG && status.stx_nlink > 0;
+    (is_named_file && status.stx_dev_major == 0)
+        .then(|| Device(rustix::fs::makedev(0, status.stx_dev_minor) as u32))
 }
 
 /// Records a write error of the mount at `path`. Returns false if this process cannot open it.
@@ -210,19 +314,47 @@ fn check_mount(device: Device, path: &Path) -> bool {
     true
 }
 
-/// Returns the visible, writable mounts of local disks in `mountinfo`. See proc_pid_mountinfo(5).
-fn parse_local_mounts(mountinfo: &[u8]) -> Vec<(Device, PathBuf)> {
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum MountKind {
+    Local,
+    Virtual,
+    /// Any other, including FUSE.
+    Network,
+}
+
+struct Mount {
+    path: PathBuf,
+    device: Device,
+    kind: MountKind,
+    is_writable: bool,
+}
+
+/// See proc_pid_mountinfo(5).
+fn parse_mounts(mountinfo: &[u8]) -> impl Iterator<Item = Mount> {
     let parse_line = |line: &[u8]| {
         let fields = Vec::from_iter(line.split(|&byte| byte == b' '));
         let (major, minor) = str::from_utf8(fields.get(2)?).ok()?.split_once(':')?;
         let device = Device(rustix::fs::makedev(major.parse().ok()?, minor.parse().ok()?) as u32);
         let file_system_type = fields.iter().skip_while(|field| **field != b"-").nth(1)?;
-        let is_local = major != "0" || POOLED_FILE_SYSTEM_TYPES.contains(file_system_type);
+        let kind = if major != "0" || POOLED_FILE_SYSTEM_TYPES.contains(file_system_type) {
+            MountKind::Local
+        } else if VIRTUAL_FILE_SYSTEM_TYPES.contains(file_system_type) {
+            MountKind::Virtual
+        } else {
+            MountKind::Network
+        };
         let is_writable = fields.get(5)?.starts_with(b"rw");
-        Some((unescape_path(fields[4]), (is_local && is_writable).then_some(device)))
+        Some(Mount { path: unescape_path(fields[4]), device, kind, is_writable })
     };
+    mountinfo.split(|&byte| byte == b'\n').filter_map(parse_line)
+}
+
+/// Returns the visible, writable mounts of local disks in `mountinfo`.
+fn parse_local_mounts(mountinfo: &[u8]) -> Vec<(Device, PathBuf)> {
     // A later mount hides an earlier one at its path.
-    let mounts = BTreeMap::from_iter(mountinfo.split(|&byte| byte == b'\n').filter_map(parse_line));
+    let mounts = BTreeMap::from_iter(parse_mounts(mountinfo).map(|mount| {
+        (mount.path, (mount.kind == MountKind::Local && mount.is_writable).then_some(mount.device))
+    }));
     mounts.into_iter().filter_map(|(path, device)| Some((device?, path))).collect()
 }
 

@@ -65,7 +65,7 @@ impl AgentLink {
                         socket,
                         pool: &task_pool,
                         events: &sender,
-                        monitor: monitor.as_deref(),
+                        monitor: monitor.as_ref(),
                         pending_save: None,
                         save_cpu_time: Duration::ZERO,
                     };
@@ -159,7 +159,7 @@ struct AgentConnection<'a> {
     socket: LocalSocket,
     pool: &'a CheckpointPool,
     events: &'a UnboundedSender<Delivery>,
-    monitor: Option<&'a OutputMonitor>,
+    monitor: Option<&'a Arc<OutputMonitor>>,
     /// The checkpoint that the agent has yet to answer, and the memory that it was copied from.
     pending_save: Option<(CheckpointCopy, Option<Bytes>)>,
     /// What it took to hash and copy the last checkpoint.
@@ -187,7 +187,8 @@ impl AgentConnection<'_> {
     ) -> io::Result<()> {
         // The agent knows no error from before this connection. After a refusal, the session syncs by itself.
         if output == OutputState::Unsynced
-            && self.monitor.is_some_and(|monitor| monitor.check_recorded_errors().is_err())
+            && let Some(monitor) = self.monitor
+            && check_output(monitor).await.is_err()
         {
             let _ = self.events.send((AgentEvent::Refused, None));
             return Ok(());
@@ -259,6 +260,17 @@ impl AgentConnection<'_> {
         let _ = self.events.send((event, replaced));
         Ok(())
     }
+}
+
+/// Fails after a write error that the agent would not find.
+async fn check_output(monitor: &Arc<OutputMonitor>) -> io::Result<()> {
+    monitor.check_recorded_errors()?;
+    let outputs = monitor.list_network_outputs();
+    if outputs.is_empty() && !monitor.may_have_network_error() {
+        return Ok(());
+    }
+    let monitor = monitor.clone();
+    spawn_work(move || monitor.sync_network_outputs(&outputs))?.await
 }
 
 /// Runs `work`, which reads `length` bytes, on another thread if that takes long.

@@ -40,11 +40,14 @@ impl OutputSync {
         let monitor = self.monitor.clone().expect("the session syncs its output");
         let sync = move || {
             let sync_scope = || monitor.sync_scope().map_err(|cause| cause.to_string());
-            let _ = sender.send(match (syncs_gang, has_directories) {
+            let result = monitor
+                .sync_network_outputs(&monitor.list_network_outputs())
+                .map_err(|cause| cause.to_string());
+            let _ = sender.send(result.and_then(|()| match (syncs_gang, has_directories) {
                 (false, _) => sync_scope(),
                 (true, false) => sync_gang(),
                 (true, true) => sync_gang().and_then(|()| sync_scope()),
-            });
+            }));
             waker.wake();
         };
         if let Err(cause) = spawn_isolated_thread(|builder| builder.spawn(sync)) {
