@@ -5,14 +5,15 @@ from pathlib import Path
 
 from conftest import run_job, write_program
 
-# The first incarnation kills itself once a spare has started.
+# The first incarnation kills itself once a spare has started. A program with the whole name of the
+# variable would get no spares.
 PROGRAM = """
 import os, pathlib, signal, sys, time, tuplelog
 
 directory = pathlib.Path(sys.argv[1])
 (directory / f"{os.getpid()}.start").touch()
 with tuplelog.open() as process:
-    assert os.environ["TUPLELOG_RANK"] == "unknown.until.open"
+    assert os.environ["TUPLELOG_" + "RANK"] == "unknown.until.open"
     while process.incarnation == 1:
         if len(starts := list(directory.glob("*.start"))) == 2:
             (directory / "early").write_text(" ".join(path.stem for path in starts))
@@ -24,7 +25,7 @@ with tuplelog.open() as process:
 
 
 def test_rank_of_a_spare_is_no_number_for_a_shell(job_cluster: Path, space: str) -> None:
-    script = '(echo "$((1000 + TUPLELOG_RANK))") || echo refused; exec "$0" -c "$1"'
+    script = 'name=RANK; (echo "$((1000 + TUPLELOG_$name))") || echo refused; exec "$0" -c "$1"'
     command = ["bash", "-c", script, sys.executable, "import tuplelog; tuplelog.open().finish()"]
     assert "] refused" in run_job(job_cluster, space, "--spares", "--", *command)
 

@@ -1,7 +1,12 @@
 """Programs whose code, rank or helpers tuplelog does not fully control."""
 
+import sys
+
 from testbed.cluster import Cluster
 from testbed.processes import pause_processes
+from testbed.regressions.scripts import IN_SCRATCH, create_arguments, read_file, write_file
+from testbed.regressions.test_output_files import create_request_script
+from testbed.regressions.test_spare_ranks import build_wrapper
 from testbed.space import Space, create_command
 from testbed.waiting import poll_until, wait_until
 
@@ -23,15 +28,18 @@ def test_edit_of_an_undeclared_model_is_refused(space: Space, is_control: bool) 
     assert space.read_all(("version", int)) == [("version", 1)]
 
 
-def test_atoi_gives_no_two_workers_one_rank(space: Space, is_control: bool) -> None:
-    program = """
-    import ctypes, os, tuplelog
-    rank = ctypes.CDLL(None).atoi(os.environ["TUPLELOG_RANK"].encode())
-    with tuplelog.open() as process:
-        process.put(("rank", rank))
-    """
-    space.run_job("-n", "2", *["--spares"] * (not is_control), *create_command(program))
-    assert space.read_all(("rank", int)) != [("rank", 0)] * 2
+def test_atoi_in_an_undeclared_model_gives_no_two_workers_one_rank(
+    space: Space, is_control: bool
+) -> None:
+    build_wrapper(space)
+    write_file(
+        space,
+        "model.py",
+        "import sys, tuplelog\nwith tuplelog.open() as process: process.put(('rank', int(sys.argv[1])))",
+    )
+    options = ["-n", "2", "--spares", *["--program-file", "bin/wrapper"] * is_control]
+    space.run_job(*options, "--", "sh", "-c", f"exec bin/wrapper {sys.executable} model.py")
+    assert sorted(space.read_all(("rank", int))) == [("rank", 0), ("rank", 1)]
 
 
 def test_late_background_publish_is_not_lost(space: Space, is_control: bool) -> None:
@@ -39,6 +47,13 @@ def test_late_background_publish_is_not_lost(space: Space, is_control: bool) -> 
     result = space.run_job("--", "tuplelog", "exec", "--state-dir=state", "--", "sh", "-c", script)
     is_published = (space.cluster.working_directory / "result").exists()
     assert is_published or (result.returncode != 0 and not is_control)
+
+
+def test_background_sender_gets_a_late_reply(space: Space, is_control: bool) -> None:
+    script = create_request_script(5 if is_control else 90, "sender.recv(100)")
+    space.submit_job(*create_arguments(space, IN_SCRATCH, script))
+    state = space.wait_for_job_end(180)
+    assert read_file(space, "archive") or (state == "failed" and not is_control)
 
 
 def test_put_after_an_import_needs_no_control_shard(cluster: Cluster, is_control: bool) -> None:

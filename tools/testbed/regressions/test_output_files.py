@@ -266,7 +266,9 @@ def test_background_sender_that_awaits_a_reply_is_not_killed(
 
 def test_script_that_leaves_a_tunnel_finishes_within_its_progress_timeout(space: Space) -> None:
     options = f"--max-failures 1 --progress-timeout 30s {IN_SCRATCH}"
-    space.submit_job(*create_arguments(space, options, create_request_script(1000, "sender.recv(1)")))
+    space.submit_job(
+        *create_arguments(space, options, create_request_script(1000, "sender.recv(1)"))
+    )
     wait_until(lambda: space.get_job_state() != "running", 180)
     assert space.get_job_state() == "finished"
 

@@ -24,6 +24,7 @@ mod events;
 mod handle;
 mod launcher;
 mod programs;
+mod rank_readers;
 mod relay;
 mod renewals;
 mod signals;

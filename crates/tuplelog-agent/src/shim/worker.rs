@@ -19,6 +19,7 @@ use tuplelog_transport::STOP_SIGNALS;
 use super::EAGER_COMMIT_VARIABLE;
 use super::connections::StreamServer;
 use super::events::EventSource;
+use super::rank_readers::is_rank_reader;
 use super::relay::{OutputLocation, OutputTail, Relay};
 use crate::context::{ProcessSettings, create_input};
 use crate::directory::WorkerMetadata;
@@ -52,6 +53,19 @@ pub(super) fn start_worker(
         let path = OutputLocation::new(metadata).resolve_path();
         ExitCause::MachineFault(format!("cannot open the output file {path:?}: {error}"))
     })?;
+    let mut rank_variables = Vec::new();
+    if is_rank_reader(metadata) {
+        let (rank, size) = metadata.group_position;
+        rank_variables.extend([(environment::RANK, rank), (environment::SIZE, size)]);
+        events.append_output(&format!(
+            "tuplelog: this group gets no spares, because its program names {} or {}; get them from the handle\n",
+            environment::RANK, environment::SIZE
+        ));
+        // If an assignment has reached it meanwhile, that starts anew, without a failure.
+        if metadata.is_spare() {
+            return Err(ExitCause::ProgramOutdated);
+        }
+    }
     let mut server = StreamServer::bind(metadata).map_err(|error| {
         ExitCause::MachineFault(format!("cannot create the socket of the shim: {error}"))
     })?;
@@ -74,7 +88,7 @@ pub(super) fn start_worker(
     let worker = match launch_server.filter(|_| metadata.is_further_machine()) {
         Some(launch_server) => launch_server,
         None => spawn_with_priority(priority.is_raised(), || {
-            spawn_worker(metadata, settings, record, &output)
+            spawn_worker(metadata, &rank_variables, settings, record, &output)
         })
         .map_err(|error| report_error(&metadata.launch, &error, &events))?,
     };
@@ -124,6 +138,7 @@ fn prepare_launch_server(
 
 fn spawn_worker(
     metadata: &WorkerMetadata,
+    rank_variables: &[(&str, u32)],
     settings: ProcessSettings,
     record: &File,
     output: &PipeWriter,
@@ -131,6 +146,7 @@ fn spawn_worker(
     let command = &metadata.launch.command;
     let (program, arguments) = command.split_first().ok_or(io::ErrorKind::InvalidInput)?;
     let mut command = build_command(metadata, program, SigSet::empty(), output)?;
+    command.envs(rank_variables.iter().map(|(name, value)| (name, value.to_string())));
     command.args(arguments).stdin(create_input(&metadata.context.input)?);
     ProcessHandle::spawn_with_record(command, record.try_clone()?, Some(settings))
 }

@@ -13,7 +13,7 @@ use tuplelog_admin::status::{
 use tuplelog_admin::upgrade::VersionsReport;
 use tuplelog_protocol::ensemble::EnsembleSummary;
 use tuplelog_protocol::inspect::{JobSummary, ShardStatistics, SpareSummary};
-use tuplelog_protocol::job::JobState;
+use tuplelog_protocol::job::{ExitCause, JobState};
 use tuplelog_protocol::timing::{CHECKPOINTS, COMMANDS};
 use tuplelog_transport::config_value::parse_duration;
 
@@ -267,7 +267,12 @@ fn describe_failed_spares(spares: &SpareSummary) -> Option<String> {
     Some(format!(
         "the spares for group {group:?} of job {job} keep exiting on {failed_agent_count} agents ({}); \
          the log of the agent has their output",
-        failure.as_ref()?
+        match failure.as_ref()? {
+            // A spare without an assignment has no other reason for that cause.
+            cause if cause.ends_with(&ExitCause::ProgramOutdated.to_string()) =>
+                "its program names TUPLELOG_RANK or TUPLELOG_SIZE",
+            cause => cause,
+        }
     ))
 }
 

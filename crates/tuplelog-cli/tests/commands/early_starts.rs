@@ -13,8 +13,10 @@ use crate::support::{Background, TestCluster, get_worker_arguments, wait_until};
 
 const AGENT_COUNT: usize = 3;
 const ENDLESS_LEASE: Duration = Duration::from_hours(1);
-/// Appends the pid, the rank and the agent of each start to the file `$0`.
-const RECORD_START: &str = r#"echo "$$ $TUPLELOG_RANK $TUPLELOG_AGENT_SOCKET" >> "$0""#;
+/// Appends the pid, the rank and the agent of each start to the file `$0`. A command with the whole name of that
+/// variable would get no spares.
+const RECORD_START: &str =
+    r#"echo "$$ $(printenv TUPLELOG_"RANK") $TUPLELOG_AGENT_SOCKET" >> "$0""#;
 
 /// A job with one worker.
 struct Fixture {
