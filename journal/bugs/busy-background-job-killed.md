@@ -18,6 +18,10 @@ A further tester found that a monitor whose TCP peer had stopped reading then fa
 | Fail for any process that is left | It fails each script that leaves a monitor, as the manual and batch systems allow, at the end of its whole run. |
 | Wait for all | Such a script never ends. |
 | End the sleep, and see what follows | A watchdog such as `(sleep 86400; scancel ...) &` would act. |
+| Wait for a sleep that ends soon | A short watchdog would act. |
+
+No rule can serve both. `(sleep 25; echo "$text" > status) &` is late work in one script, and in another a watchdog that reports a timeout, which by the manual is killed. The two
+have the same code and make the same system calls. Only a declaration, or a break of that rule of the manual, is left to try.
 
 `test_late_background_publish_is_not_lost` is expected to fail.
 
@@ -47,6 +51,35 @@ for a socket in another network namespace, only the length counts, as before.
 
 **Fix.** Every socket but a listener counts. The limit of 20 s for a stalled queue applies to all of them.
 
-**What remains.** A sender whose queue is under 16 KiB, and which waits for a reply, sleeps like a monitor.
-
 **Test.** `test_background_upload_on_a_half_closed_socket_is_not_killed`.
+
+## A sender that awaits a reply
+
+**Found by** the same tester. A sender with under 16 KiB in its queue, such as `curl -T` or `scp` at the end of its upload, was killed if the reply took 2 s.
+
+**Fix.** A process *may await a reply* if it has a TCP connection, and a thread whose `wchan` is no sleep, futex, pipe or wait for a child. `exec` waits 60 s in total for such processes, and
+restarts the progress timeout meanwhile.
+
+| Rejected, by reasoning | Reason |
+|---|---|
+| Count only a connection whose last data was sent | TLS sends session tickets after the request, and ssh adjusts its window. |
+| Fail the worker after those 60 s | `ssh -N -L`, a master of `ControlPersist` and `tail -f log \| nc` block in the same way, and may be left. |
+
+**What remains.** A later reply, or one over a Unix or UDP socket. `test_background_sender_gets_a_late_reply` is expected to fail.
+
+**Cost.** A script that leaves such a tunnel finishes after 62 s instead of 2 s.
+
+**Tests.** `test_background_sender_that_awaits_a_reply_is_not_killed` and `test_script_that_leaves_a_tunnel_finishes_within_its_progress_timeout`.
+
+## A job without its variables
+
+**Found by** a model that tested the clients, and did not write them. A busy job under `env -i`, or one that had set its title, was killed at once, without a notice.
+
+**Cause.** `exec` found the processes of its script by a variable in `/proc/PID/environ`.
+
+**Fix.** An orphan of the worker that is younger than `exec` also counts if it shows none of the worker's variables. One with the variables of the worker, but not those of `exec`, belongs to a wrapper.
+Making `exec` a subreaper would be exact, but it would then have to reap every orphan of a long script.
+
+**What remains.** In a container with its own PID namespace, `exec` sees no shim, and has only the variable. So does a job that removes only `TUPLELOG_EXEC_SOCKET`.
+
+**Tests.** `test_busy_background_job_without_its_variables_is_not_killed` and `test_exec_does_not_wait_for_a_busy_orphan_of_its_wrapper`.

@@ -237,6 +237,34 @@ def test_background_upload_on_a_half_closed_socket_is_not_killed(
     assert read_file(space, "archive") == "result\n"
 
 
+@pytest.mark.parametrize(
+    ("prefix", "statement"),
+    [("env -i", ""), ("setsid env -i", ""), ("", '$0 = "archive";')],
+    ids=["cleared", "other_session", "title"],
+)
+def test_busy_background_job_without_its_variables_is_not_killed(
+    space: Space, prefix: str, statement: str
+) -> None:
+    work = (
+        'open F, ">started"; $end = time + 4; 1 while time < $end; open F, ">", $ARGV[0]; print F 1'
+    )
+    script = f"""{prefix} perl -e '{statement} {work}' "$home/archive" &
+        until [ -e started ]; do sleep 0.05; done"""
+    run_script(space, f"--max-failures 1 {IN_SCRATCH}", script)
+    assert read_file(space, "archive") == "1"
+
+
+def test_exec_does_not_wait_for_a_busy_orphan_of_its_wrapper(space: Space) -> None:
+    wrapper = """
+        script='touch started; until [ -e spins ]; do sleep 0.05; done'
+        tuplelog exec --state-dir RESTART -- sh -c "$script" &
+        wait_for_file started
+        (sh -c 'touch spins; while :; do :; done' &)
+        wait $!
+    """
+    run_script(space, "--max-failures 1", wrapper)
+
+
 def create_request_script(reply_delay_seconds: int, wait_statement: str) -> str:
     """Returns a script whose background job writes `archive` after the reply to a small request."""
     program = f"""if True:

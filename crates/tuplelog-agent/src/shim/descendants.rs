@@ -3,10 +3,11 @@
 use std::collections::HashSet;
 
 use rustix::process::{RawPid, getpid, kill_process};
+use tuplelog_protocol::job::environment;
 use tuplelog_protocol::timing::SUPERVISION;
 
 use crate::process::{ProcessHandle, Signal};
-use crate::procfs::{ProcessStat, has_variables, list_process_trees};
+use crate::procfs::{ProcessStat, has_variables, list_process_trees, read_variable};
 
 fn read_descendants() -> Vec<ProcessStat> {
     let shim = getpid().as_raw_pid();
@@ -41,10 +42,17 @@ pub fn kill_processes_with_variable(name: &str, value: &str) -> ! {
 }
 
 /// Lists the other OS processes that were started with `value` in the variable `name`. The variables of one that has
-/// not completed an `exec` may be about to change.
+/// not completed an `exec` may be about to change. A later orphan of the worker that shows none of the worker's
+/// variables counts too: it has cleared them, or overwritten them with a title.
 pub fn list_processes_with_variable(name: &str, value: &str) -> Vec<RawPid> {
     let Ok(Some(own)) = ProcessStat::read(getpid().as_raw_pid()) else { return Vec::new() };
     let leader = ProcessStat::read(own.session).ok().flatten();
+    let shim_pid = leader.map(|leader| leader.parent).filter(|&pid| super::is_shim(pid));
+    let is_anonymous_orphan = |process: &ProcessStat| {
+        Some(process.parent) == shim_pid
+            && process.identity.start_ticks > own.identity.start_ticks
+            && read_variable(process.identity.pid.as_raw_pid(), environment::SHIM_SOCKET).is_none()
+    };
     let processes = list_process_trees(|process| {
         // The shim is the parent of the session leader, and of every orphan, also after a `setsid`.
         let is_in_worker = process.session == own.session
@@ -52,6 +60,7 @@ pub fn list_processes_with_variable(name: &str, value: &str) -> Vec<RawPid> {
         process.identity.start_ticks >= own.identity.start_ticks
             && process.identity != own.identity
             && (is_in_worker && !process.has_completed_exec
+                || is_anonymous_orphan(process)
                 || has_variables(process.identity.pid, &[(name, value)]))
     });
     let others = processes.iter().filter(|process| process.identity != own.identity);

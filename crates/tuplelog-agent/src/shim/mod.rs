@@ -169,13 +169,14 @@ fn open_output_monitor(metadata: &WorkerMetadata) -> Option<OutputMonitor> {
 
 /// Returns the command that the shim has started, if that is the parent of this OS process.
 pub fn read_worker_command() -> Option<Vec<String>> {
-    let parent = getppid()?.as_raw_pid();
-    let name = std::fs::read(format!("/proc/{parent}/comm")).ok()?;
-    if name.trim_ascii_end() != SHIM_NAME.to_bytes() {
-        return None;
-    }
+    let parent = Some(getppid()?.as_raw_pid()).filter(|&pid| is_shim(pid))?;
     let record = File::open(format!("/proc/{parent}/fd/1")).ok()?;
     Some(read_metadata(&record).ok()?.launch.command)
+}
+
+fn is_shim(pid: rustix::process::RawPid) -> bool {
+    std::fs::read(format!("/proc/{pid}/comm"))
+        .is_ok_and(|name| name.trim_ascii_end() == SHIM_NAME.to_bytes())
 }
 
 fn read_metadata(mut record: &File) -> io::Result<WorkerMetadata> {
