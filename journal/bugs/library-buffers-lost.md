@@ -23,3 +23,17 @@ The bytes of such a file can depend on the times of the checkpoints; its content
 
 **Tests.** `test_checkpoint_flushes_a_netcdf_file`, `test_checkpoint_makes_no_collective_call_of_hdf5` and `test_checkpoint_changes_no_byte_of_a_gzip_file`. The wheels above, with HDF5 2, were checked once.
 `test_checkpoint_flushes_the_buffer_of_a_library`, `test_checkpoint_flushes_the_buffer_of_a_filter` and `test_checkpoints_compress_each_record_once` are expected to fail.
+
+## Idle threads that counted as the program's
+
+**Found by** a model that tested the clients, and did not write them. With NumPy of conda-forge on two cores, or after `import xarray` beside pyarrow, no checkpoint flushed HDF5 or NetCDF.
+
+**Cause.** A library was identified by the name under which it was loaded, which in conda is the link `libcblas.so.3`. And `libarrow` starts a thread of the jemalloc that it contains.
+The testbed sets `OPENBLAS_NUM_THREADS=1`, which hid the first.
+
+**Fix.** Every match of a library also accepts its `DT_SONAME`, which is read from memory. A thread with the name that jemalloc gives it is no thread of the program, whichever library contains that.
+
+**What remains.** Any other idle pool, such as that of Arrow after it has read a table, still prevents this flush. One rule for all is left to try in Python: flush with the GIL held, if no other thread has a thread state, and only
+extension modules import the symbols of those libraries. It is no proof, since such a module may have a native thread, and a wrong flush [corrupts the file](flush-raced-with-threads.md).
+
+**Tests.** `test_library_that_is_loaded_through_a_link_is_identified_by_its_soname` and `test_thread_of_jemalloc_does_not_prevent_a_flush`. The packages of conda-forge were checked once.

@@ -35,6 +35,8 @@ const SELF_CONTAINED_LIBRARIES: [&str; 16] = [
 ];
 /// The prefixes of the libraries whose threads run the program only within a parallel region.
 const OPENMP_LIBRARIES: [&str; 5] = ["libgomp.", "libgomp-", "libiomp5", "libomp.", "libomp-"];
+/// jemalloc gives its threads this name, in whichever library has linked it, such as `libarrow` of pyarrow.
+const ALLOCATOR_THREAD_NAME: &str = "jemalloc_bg_thd\n";
 /// The size of `struct pthread` exceeds it, and the offset of its start routine does not.
 const MAX_START_ROUTINE_OFFSET: usize = 1664;
 /// The offset of `__owner` in the `pthread_mutex_t` of glibc.
@@ -56,7 +58,7 @@ pub fn is_only_program_thread() -> bool {
     list_start_routines().is_ok_and(|routines| routines.into_iter().all(is_library_routine))
 }
 
-/// Lists the start routines of the other threads, except those of this client. That of the main thread is 0.
+/// Lists the start routines of the other threads, except those of this client and of an allocator. That of the main thread is 0.
 fn list_start_routines() -> io::Result<BTreeSet<usize>> {
     let mut routines = BTreeSet::new();
     for entry in fs::read_dir("/proc/self/task")? {
@@ -68,7 +70,12 @@ fn list_start_routines() -> io::Result<BTreeSet<usize>> {
         if thread_id as u32 == std::process::id() {
             return Ok(BTreeSet::from([0]));
         }
-        routines.extend(read_start_routine(thread_id)?);
+        let routine = read_start_routine(thread_id)?;
+        let is_allocator = || {
+            fs::read_to_string(format!("/proc/self/task/{thread_id}/comm"))
+                .is_ok_and(|name| name == ALLOCATOR_THREAD_NAME)
+        };
+        routines.extend(routine.filter(|routine| !routines.contains(routine) && !is_allocator()));
     }
     routines.remove(&CLIENT_START_ROUTINE.load(Ordering::Acquire));
     Ok(routines)
