@@ -29,6 +29,9 @@ const TELL_TIMEOUT: Duration = Duration::from_millis(100);
 /// The same for one locked stream. A thread that logs may release the GIL only within its writes.
 const LOCK_TIMEOUT: Duration = Duration::from_millis(10);
 const POLL_INTERVAL: Duration = Duration::from_micros(200);
+/// Those of <asm-generic/fcntl.h>.
+const F_SETSIG: c_int = 10;
+const F_GETSIG: c_int = 11;
 /// The methods of [`RawFile`].
 const REPLACED_METHOD_NAMES: [&str; 2] = ["seek", "write"];
 
@@ -50,6 +53,20 @@ fn lock_cache(_: Python<'_>) -> MutexGuard<'_, Option<WriterCache>> {
 pub fn clear_writer_cache(py: Python<'_>) {
     let cache = lock_cache(py).take();
     drop(cache);
+}
+
+/// Marks an open file description, since a file that is opened again may get the same descriptor and inode.
+/// The mark selects SIGIO as the signal of its leases, which that is by default.
+fn mark_file_description(descriptor: RawFd) {
+    if !is_marked_file_description(descriptor) {
+        // SAFETY: it takes no pointer.
+        unsafe { libc::fcntl(descriptor, F_SETSIG, libc::SIGIO) };
+    }
+}
+
+fn is_marked_file_description(descriptor: RawFd) -> bool {
+    // SAFETY: it takes no pointer.
+    unsafe { libc::fcntl(descriptor, F_GETSIG) > 0 }
 }
 
 /// Returns whether a thread may be within `FileIO.tell`, on any file. Each call holds a reference to its method.
@@ -165,6 +182,9 @@ impl<'py> StreamClasses<'py> {
                 (writers, start_time + start_time.elapsed() * SEARCH_REUSE_FACTOR)
             }
         };
+        let has_no_writer =
+            |file: &&OutputFile| writers.iter().all(|(_, other)| *other != file.descriptor);
+        files.iter().filter(has_no_writer).for_each(|file| mark_file_description(file.descriptor));
         let references = writers.iter().map(|(stream, descriptor)| {
             Ok((PyWeakrefReference::new(stream)?.unbind(), *descriptor))
         });
@@ -180,7 +200,7 @@ impl<'py> StreamClasses<'py> {
         cache: &WriterCache,
         files: &[OutputFile],
     ) -> PyResult<Option<Vec<Writer<'py>>>> {
-        let (mut writers, mut missing) = (Vec::new(), Vec::new());
+        let (mut writers, mut missing, mut unbuffered) = (Vec::new(), Vec::new(), Vec::new());
         for file @ &OutputFile { descriptor, .. } in files {
             let references = cache.writers.iter().filter(|(_, other)| *other == descriptor);
             let open_writers = references.map(|(reference, _)| {
@@ -188,12 +208,16 @@ impl<'py> StreamClasses<'py> {
                 (self.find_descriptor(&stream) == Some(descriptor)).then_some((stream, descriptor))
             });
             match open_writers.collect::<Option<Vec<_>>>() {
-                Some(open_writers) if cache.files.contains(file) => writers.extend(open_writers),
+                _ if !cache.files.contains(file) => missing.push(descriptor),
+                Some(open_writers) if !open_writers.is_empty() => writers.extend(open_writers),
+                Some(_) if is_marked_file_description(descriptor) => unbuffered.push(descriptor),
                 _ => missing.push(descriptor),
             }
         }
-        for generation in YOUNG_GENERATIONS.into_iter().filter(|_| !missing.is_empty()) {
-            writers.extend(self.find_writers(&missing, Some(generation))?);
+        // `os.fdopen` may have given a stream to a file in `unbuffered`.
+        let descriptors = [&missing[..], &unbuffered].concat();
+        for generation in YOUNG_GENERATIONS.into_iter().filter(|_| !descriptors.is_empty()) {
+            writers.extend(self.find_writers(&descriptors, Some(generation))?);
         }
         missing.retain(|descriptor| writers.iter().all(|(_, other)| other != descriptor));
         Ok(missing.is_empty().then_some(writers))

@@ -63,3 +63,25 @@ def test_checkpoint_in_a_parallel_region_flushes_a_new_unit(space: Space, is_con
     directory = space.cluster.working_directory
     run_client(space, *build_program(directory, "model.f90", source))
     assert (directory / "a").read_text() == "before"
+
+
+def test_checkpoint_flushes_a_unit_whose_file_another_unit_reads(
+    space: Space, is_control: bool
+) -> None:
+    source = f"""
+    program model
+      use tuplelog
+      type(tuplelog_process) :: process
+      integer :: unit
+      call tuplelog_open(process)
+      open (10, file="a", action="write", access="stream")
+      {"" if is_control else 'open (newunit=unit, file="a", action="read")'}
+      write (10) "before"
+      call tuplelog_add_variable(process, "step", 1)
+      call tuplelog_checkpoint_variables(process, wait=.true.)
+      call kill(getpid(), 9)
+    end program
+    """
+    directory = space.cluster.working_directory
+    run_client(space, *build_program(directory, "model.f90", source))
+    assert (directory / "a").read_text() == "before"

@@ -160,11 +160,55 @@ def test_library_that_is_loaded_through_a_link_is_identified_by_its_soname(
     (directory / "thread.c").write_text(IDLE_THREAD_SOURCE)
     run_shell(f"""
         cd {directory}; cc model.c $(pkg-config --cflags --libs tuplelog netcdf)
-        cc -shared -fPIC -pthread thread.c -Wl,-soname,{soname} -o {soname}; ln -s {soname} libcblas.so.3
+        cc -shared -fPIC -pthread thread.c -Wl,-soname,{soname} -o {soname}
+        ln -s {soname} libcblas.so.3
     """)
     result = run_client(space, "env", "LD_PRELOAD=./libcblas.so.3", "./a.out", "0")
     assert result.returncode == -9, result
     assert (run_client(space, "./a.out", "0", "read").stdout == "4000") == is_flushed
+
+
+def test_thread_of_jemalloc_does_not_prevent_a_flush(space: Space) -> None:
+    """pandas imports pyarrow, whose `libarrow` starts that thread."""
+    directory = space.cluster.working_directory
+    (directory / "model.c").write_text(NETCDF_SOURCE)
+    naming = 'NULL);\n  pthread_setname_np(thread, "jemalloc_bg_thd");'
+    (directory / "thread.c").write_text(IDLE_THREAD_SOURCE.replace("NULL);", naming))
+    run_shell(f"""
+        cd {directory}; cc model.c $(pkg-config --cflags --libs tuplelog netcdf)
+        cc -D_GNU_SOURCE -shared -fPIC -pthread thread.c -o libarrow.so
+    """)
+    result = run_client(space, "env", "LD_PRELOAD=./libarrow.so", "./a.out", "0")
+    assert result.returncode == -9, result
+    assert run_client(space, "./a.out", "0", "read").stdout == "4000"
+
+
+@pytest.mark.parametrize(
+    "statement",
+    [
+        'os.close(descriptor); file = open("a", "w"); gc.collect()',
+        'file = os.fdopen(descriptor, "w")',
+    ],
+    ids=["reopened", "fdopen"],
+)
+def test_checkpoint_flushes_a_file_that_had_no_stream_at_the_last_one(
+    space: Space, statement: str
+) -> None:
+    """`objects` makes the search slow, so its result is reused."""
+    program = f"""
+    import gc, os, tuplelog
+    objects = [[] for _ in range(3_000_000)]
+    descriptor = os.open("a", os.O_WRONLY | os.O_CREAT)
+    process = tuplelog.open()
+    process.checkpoint(b"1", wait=True)
+    {statement}
+    file.write("before")
+    process.checkpoint(b"2", wait=True)
+    os.kill(os.getpid(), 9)
+    """
+    result = run_python(space, program)
+    assert result.returncode == -9, result
+    assert (space.cluster.working_directory / "a").read_text() == "before"
 
 
 # Only rank 0 saves, beside a parallel file. It fails unless that has flushed its serial file.
