@@ -50,14 +50,14 @@ The child of a Python fork does not flush the files that it has inherited: it us
 ## What remains
 
 - The buffers of most libraries have no list, and an `std::ofstream` has [no lock](bugs/cpp-output-lost.md). Refusing a checkpoint while such a file is open would refuse every program that flushes it correctly.
-  So would a refusal at the restore: nothing shows how many bytes a buffer had.
+  So would a refusal at the restore: nothing shows how many bytes a buffer had. A program that has flushed such a buffer and one that has not make the same system calls until the crash, apart from a write that might as well never be due.
 - A flush of `gzip` changes the bytes that a replay must repeat.
 - The flush of a parallel HDF5 or NetCDF file is collective, and no call makes another OS process flush.
 - Beside another thread, HDF5, NetCDF and a Fortran unit from `newunit=` [cannot be flushed safely](bugs/threaded-output-lost.md#what-remains).
 - Before Linux 5.8, `syncfs` reports no failed writeback.
-- An undeclared network file system, other than that of the working directory, is synced but not checked, because opening an idle, hung mount blocks.
+- An undeclared network file system, other than that of the working directory and [those of open files](bugs/undeclared-mount-hides-write-error.md), is synced but not checked, because opening an idle, hung mount blocks.
   A prototype checked a FUSE mount from a thread with a timeout. It got the error, also of a closed file. But beside a hung server `sync` returned at once, whereas the process with that thread could
-  neither exit nor be killed. Checking only the mounts of open files is untried; it would miss closed ones. `test_checkpoint_fails_after_a_write_error_of_an_undeclared_mount` is expected to fail.
+  neither exit nor be killed.
 - A `syncfs` of another user or of another program can take the error first, unless the checking process has had that file system open since before the error.
 
 ## `publish`

@@ -93,3 +93,6 @@ A prototype of a preloaded library wrapped the handlers of every process. `strac
 
 A preload that counts only live senders would cover a shell's `kill`, `top` and earlyoom, without false stops. It needs a trusted library at one path on every machine and in every container, which a
 single executable cannot provide. A script can compare the end time of its model instead.
+
+The preload and the tracer are the attempts that failed. A `perf_event_open` on the tracepoint `signal:signal_generate` is left to try. It would name the sender when the signal is sent, also for a static model, but only
+an agent with `CAP_PERFMON` and access to tracefs could use it.

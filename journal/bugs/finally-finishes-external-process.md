@@ -39,4 +39,7 @@ A wrong one was accepted after a callee had caught the same exception again. A h
 | Its task is cancelled because another has failed. | A server is cancelled at its regular end. |
 | The consumer of its generator raises. | The consumer leaves its loop. Both cause `GeneratorExit`. |
 
+So no test of the caller's state can separate these pairs. One fix is left to try, also for an exit handler of C: postpone such a `finish` until the exit status of the OS process is known.
+It would return before its last checkpoint is final, and a long-lived program would hold its log until it exits.
+
 **Tests.** Seven more programs in `test_unwinding.py`, four of which failed before. `test_cleanup_after_a_failure_finishes_no_external_process` is expected to fail.

@@ -15,11 +15,11 @@
 
 **Fix, in part.** The shim opens that pidfd at each `finish`, and exit code 0 of the command is a failure if the launcher has failed.
 
-**What remains.** A pidfd has an exit status only since Linux 6.15, which few clusters have. The ranks of a gang descend from launch servers, so nothing ties them to one of several launches of a script.
+**What remains.** A pidfd has an exit status only since Linux 6.15, which few clusters have. Before that, only a parent or a tracer gets the status. A wrapper in front of `mpiexec` in `PATH` is left to try; it would miss an absolute path.
 
 **Cost.** Two small reads in `/proc` for each ancestor at a `finish`, unless the program is the command. `mpiexec model || true` no longer hides a failed rank; a wrapper around each rank still can.
 
-**Tests.** `tools/testbed/regressions/test_launchers.py`, with MPICH only. `test_pipeline_hides_no_failure_of_a_rank_of_a_gang` is expected to fail.
+**Tests.** `tools/testbed/regressions/test_launchers.py`, with MPICH only.
 
 ## A launcher that the script does not reap
 
@@ -33,3 +33,17 @@ Failing at once would refuse a right script, since a launcher closes its output 
 **Cost.** A script that relied on the end of the worker to kill the other ranks of a finished program now fails. By the manual it did so already, and its trace is that of a rank that is killed before its output.
 
 **Tests.** `test_status_of_an_unreaped_launcher_counts` and `test_worker_does_not_finish_by_killing_a_rank`.
+
+## Gangs
+
+**Cause.** The ranks of a gang descend from launch servers, so nothing tied them to one of several launches of a script.
+
+**Fix.** The launch command is a child of the launcher. It gives its process id to a command on its own machine, in `TUPLELOG_LAUNCH_CALLER_PID`. At a `finish` without a launcher among
+the ancestors, the shim continues with those of that caller. No message has changed.
+
+**What remains.** If no stream is on the first machine, its shim sees no `finish`. Sending the caller with a new request between the shims is left to try.
+`test_pipeline_hides_no_failure_beside_a_stream_on_a_further_machine` is expected to fail.
+
+**Cost.** One read of `environ` for each ancestor at such a `finish`. `mpiexec model || true` no longer hides a failed rank of a gang either.
+
+**Test.** `test_pipeline_hides_no_failure_of_a_rank_of_a_gang`, with two failures and three right scripts.

@@ -14,3 +14,6 @@ A library of the program whose name began with `libtuplelog` was taken for the c
 **Cost.** The first call after an import waits for the control shard.
 
 **Test.** The last six tests of `bindings/python/tests/test_program.py`.
+
+**What remains.** A file that is no `--program-file`. A [prototype that scanned the descendants](../outside-the-model.md#other-failures-without-a-trace) failed: it missed short models and scripts, and would refuse a model that is compiled in each cycle.
+Pinning a wrapper that is the command itself is left to try; it would refuse one that is generated at each submission or allocation.

@@ -8,7 +8,7 @@
 
 **Fix.** It is `unknown.until.open`, a syntax error. Angle brackets would be redirections wherever a launcher passes the variable through a shell. No text makes `atoi` fail.
 
-**What remains.** The last of these was tried, and the others were rejected by reasoning, so `test_atoi_gives_no_two_workers_one_rank` is expected to fail.
+For `atoi`, the last of these was tried, and the others were rejected by reasoning.
 
 | Option | Reason |
 |---|---|
@@ -17,3 +17,17 @@
 | Export a `getenv` that waits for the assignment | A prototype library gave the right rank to C and to gfortran. Python's `os.environ`, which the test reads, kept the placeholder, and `awk` and `printf %d` in a wrapper still gave 0. It would also replace a function that allocators and sanitizers call before `main`. |
 
 **Test.** `test_rank_of_a_spare_is_no_number_for_a_shell` in `bindings/python/tests/test_spares.py`.
+
+## A program that names the variable
+
+**Fix.** No placeholder is safe for a program that reads it, so such a program gets none. Before it starts a command with the placeholder, the shim searches the words of the command, the files that
+they name and the program files for `TUPLELOG_RANK` and `TUPLELOG_SIZE`. After a match, a worker starts with the true values, and a spare exits before its program starts.
+A refusal would fail a right program that only prints the variable. Dropping the spares at the submission would make `run --resume` differ from a stored job.
+
+**What remains.** A library, a module, or a model that a script starts and that is no `--program-file`; and an executable with a static client, which has those names itself.
+`test_atoi_in_an_undeclared_model_gives_no_two_workers_one_rank` is expected to fail. A search of the pinned files by the client at its open, followed by a new start with the true values, is left to try.
+
+**Cost.** A right program that only prints the variable loses its spares, so its recovery includes its start; two tests were such programs. Each start in a group with spares reads those files:
+256 KiB of a script, and up to 64 MiB of an executable.
+
+**Tests.** `tools/testbed/regressions/test_spare_ranks.py`.

@@ -7,9 +7,10 @@ from testbed.space import Space
 def test_checkpoint_fails_after_a_write_error_of_a_child_on_an_undeclared_mount(
     space: Space, is_control: bool
 ) -> None:
-    """The control declares the mount. The checkpoint follows the close of the parent's descriptor."""
+    """The control declares the mount."""
     statement = (
-        "import subprocess; child = subprocess.Popen('cat', stdin=subprocess.PIPE, stdout=descriptor); "
+        "import subprocess; "
+        "child = subprocess.Popen('cat', stdin=subprocess.PIPE, stdout=descriptor); "
         "os.closerange(descriptor, descriptor + 1); process.checkpoint(b'1', wait=True)"
     )
     assert (

@@ -35,7 +35,8 @@ def test_atoi_in_an_undeclared_model_gives_no_two_workers_one_rank(
     write_file(
         space,
         "model.py",
-        "import sys, tuplelog\nwith tuplelog.open() as process: process.put(('rank', int(sys.argv[1])))",
+        "import sys, tuplelog\n"
+        "with tuplelog.open() as process: process.put(('rank', int(sys.argv[1])))",
     )
     options = ["-n", "2", "--spares", *["--program-file", "bin/wrapper"] * is_control]
     space.run_job(*options, "--", "sh", "-c", f"exec bin/wrapper {sys.executable} model.py")

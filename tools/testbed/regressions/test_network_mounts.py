@@ -72,7 +72,7 @@ def mount_failing_file_system(path: Path) -> Iterator[None]:
 
 
 def run_writer(space: Space, scope: str | None, statement: str) -> subprocess.CompletedProcess[str]:
-    """Runs a client that writes to a failing mount before `statement`. `None` declares that mount."""
+    """Writes to a failing mount, and runs `statement`. A `scope` of `None` declares that mount."""
     program = f"""
     import os, sys, tuplelog
     os.environ["TUPLELOG_SYNC_OUTPUT"] = sys.argv[2]
