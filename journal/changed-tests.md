@@ -425,3 +425,8 @@ These parts failed none of the tests that were run. Each now has a test that fai
 
 No switch or new test covers the call of `connect_group` in the server, the reuse of the socket of a flush, the choice of
 `DescriptorTimer` by the agent and its checkpoint store, or the channel and the urgency of `FenceFrom`.
+
+## Programs that name their rank beside spares
+
+A command with the text `TUPLELOG_RANK` [now gets no spares](bugs/spare-rank-evaluates-to-zero.md). The fixture of `early_starts.rs` and both programs of `test_spares.py` read that variable to check its
+placeholder, so they now build its name from two parts. Their assertions are unchanged. Only the author of that change has checked this.
