@@ -501,6 +501,31 @@ def test_marker_does_not_save_a_change_in_a_new_directory(space: Space, is_watch
     assert export_state(space) == {}
 
 
+def test_marker_watches_a_new_directory_before_the_next_poll(space: Space) -> None:
+    """Each attempt follows the last watch at once, and so a poll, if only that adds watches."""
+    model = """if True:
+        import os, pathlib, sys, tempfile, time
+        def is_watched(inode):
+            paths = pathlib.Path('/proc', sys.argv[1], 'fdinfo').iterdir()
+            try:
+                return any(f' ino:{inode:x} ' in path.read_text() for path in paths)
+            except FileNotFoundError:
+                return False
+        def measure_delay():
+            started_at, inode = time.monotonic(), os.stat(tempfile.mkdtemp(dir='RESTART')).st_ino
+            while not is_watched(inode):
+                time.sleep(0.001)
+            return time.monotonic() - started_at
+        measure_delay()
+        while max(measure_delay() for _ in range(3)) > 0.1:
+            pass
+        print('prompt')
+    """
+    script = f'{sys.executable} -c "{model}" $PPID'
+    space.submit_job(*create_arguments(space, f"{IN_PLACE} --marker RESTART/marker", script))
+    space.wait_for_output("prompt", 1)
+
+
 def test_launched_command_in_exec_never_runs_in_the_original_directory(gang_space: Space) -> None:
     script = """
         host=$(tail -1 "$TUPLELOG_HOST_FILE")

@@ -35,6 +35,8 @@ pub(super) struct ChangeOrder {
     is_marker_open: bool,
     /// Whether a directory has appeared since the last [`Self::watch_tree`].
     has_new_directory: bool,
+    /// The latest status change time that a directory had when it got its watch. Its earlier changes have no events.
+    unwatched_changed_at: Option<(i64, i64)>,
 }
 
 impl ChangeOrder {
@@ -48,7 +50,17 @@ impl ChangeOrder {
             has_later_change: None,
             is_marker_open: false,
             has_new_directory: false,
+            unwatched_changed_at: None,
         }
+    }
+
+    /// Returns a descriptor that is readable while events are queued.
+    pub fn clone_descriptor(&self) -> Option<OwnedFd> {
+        self.inotify.as_ref()?.try_clone().ok()
+    }
+
+    pub fn has_new_directory(&self) -> bool {
+        self.has_new_directory
     }
 
     fn add_watch(&self, directory: &Path) -> Option<i32> {
@@ -76,13 +88,12 @@ impl ChangeOrder {
         let mut pending = vec![self.state_directory.clone()];
         while let Some(directory) = pending.pop() {
             let watch = self.add_watch(&directory);
-            // Its earlier changes have no events. Only the directory of the marker changes together with that.
+            // Only the directory of the marker changes together with that.
             if watch.is_some_and(|watch| !earlier_watches.contains(&watch))
                 && watch != self.marker_watch
-                && let Some(marked_at) = read_change_time(&self.marker_path)
-                && read_change_time(&directory) > Some(marked_at)
             {
-                self.has_later_change = self.has_later_change.map(|_| true);
+                self.unwatched_changed_at =
+                    self.unwatched_changed_at.max(read_change_time(&directory));
             }
             self.state_watches.extend(watch);
             let entries = fs::read_dir(directory).into_iter().flatten().flatten();
@@ -135,12 +146,17 @@ impl ChangeOrder {
 
     /// Returns whether the state directory has changed after the marker. It is false if the order is unknown.
     pub fn has_later_change(&self) -> bool {
-        self.has_later_change == Some(true)
+        let has_unwatched_change = || {
+            self.unwatched_changed_at.is_some()
+                && read_change_time(&self.marker_path)
+                    .is_some_and(|marked_at| self.unwatched_changed_at > Some(marked_at))
+        };
+        self.has_later_change.is_some_and(|has_event| has_event || has_unwatched_change())
     }
 
     /// Another machine may write the next version, which then has no event.
     pub fn forget_marker(&mut self) {
-        self.has_later_change = None;
+        (self.has_later_change, self.unwatched_changed_at) = (None, None);
     }
 }
 

@@ -3,10 +3,14 @@
 //! Such a checkpoint restarts the script at its top. That leads to the right next call only if the script has
 //! declared so, with a checkpoint of its own after its last call. The marker then only renews the files.
 
+use std::os::fd::OwnedFd;
 use std::path::PathBuf;
 
+use tokio::io::{Interest, unix::AsyncFd};
+use tokio::time::Instant;
 use tuplelog::restart_directory::{ChangeTime, WriteVersion, read_write_version};
 use tuplelog::{ArgumentError, AsyncProcess, Sequence};
+use tuplelog_protocol::timing::POLLING;
 
 use super::change_order::ChangeOrder;
 use super::state_path::StatePath;
@@ -19,6 +23,12 @@ pub(super) struct Marker {
     state_path: Option<StatePath>,
     /// `None` only while another thread uses it.
     order: Option<ChangeOrder>,
+    /// Readable while `order` has events.
+    events: Option<AsyncFd<OwnedFd>>,
+    /// Each `write` of the model has an event, so they are not read again before this time.
+    read_at: Instant,
+    /// Whether events of the marker have been read since the last poll.
+    is_marker_written: bool,
     /// The newest version, with its time when it was first seen. A `chmod` or a new hard link advances that time.
     newest: Option<(WriteVersion, ChangeTime)>,
     /// Whether the newest version has been saved, or never can be.
@@ -36,8 +46,15 @@ impl Marker {
             );
         }
         let state_directory = workspace.state_directory.clone();
+        let order = ChangeOrder::new(path.clone(), state_directory.clone());
         let mut marker = Self {
-            order: Some(ChangeOrder::new(path.clone(), state_directory.clone())),
+            events: order.clone_descriptor().and_then(|descriptor| {
+                // SAFETY: the `AsyncFd` owns the descriptor, and nothing replaces it.
+                unsafe { AsyncFd::register_with_interest(descriptor, Interest::READABLE) }.ok()
+            }),
+            order: Some(order),
+            read_at: Instant::now(),
+            is_marker_written: false,
             path,
             state_directory,
             state_path: workspace.state_path.clone(),
@@ -49,17 +66,46 @@ impl Marker {
         marker
     }
 
+    /// Returns once [`Self::watch_new_directories`] is due. It may be cancelled.
+    pub async fn wait_for_events(marker: Option<&Self>) {
+        if let Some(Self { events: Some(events), read_at, .. }) = marker {
+            tokio::time::sleep_until(*read_at).await;
+            if let Ok(mut guard) = events.readable().await {
+                return guard.clear_ready();
+            }
+        }
+        std::future::pending().await
+    }
+
+    /// Only timestamps order the changes of a directory until it has a watch, so that does not wait for the next poll.
+    pub async fn watch_new_directories(&mut self) {
+        let (started_at, mut order) =
+            (Instant::now(), self.order.take().expect("no poll is running"));
+        self.is_marker_written |= order.read_events();
+        if order.has_new_directory() {
+            let watch_tree = move || {
+                order.watch_tree();
+                order
+            };
+            order = tokio::task::spawn_blocking(watch_tree).await.expect("a poll does not panic");
+        }
+        self.order = Some(order);
+        // The listings of a large tree take at most half the time.
+        self.read_at = Instant::now() + started_at.elapsed().max(POLLING.thread_interval);
+    }
+
     /// Reads the version of the marker. Returns whether the state directory is known to have changed since.
     async fn poll_files(&mut self, update_watches: fn(&mut ChangeOrder)) -> bool {
         let (path, mut order) = (self.path.clone(), self.order.take().expect("no poll is running"));
         let poll = move || {
             let is_marker_written = order.read_events();
             update_watches(&mut order);
-            (is_marker_written, read_write_version(&path).ok(), order)
+            (is_marker_written, order.has_later_change(), read_write_version(&path).ok(), order)
         };
-        let (is_marker_written, current, order) =
+        let (is_marker_written, has_later_change, current, order) =
             tokio::task::spawn_blocking(poll).await.expect("a poll does not panic");
-        let has_later_change = self.order.insert(order).has_later_change();
+        self.order = Some(order);
+        let is_marker_written = std::mem::take(&mut self.is_marker_written) || is_marker_written;
         // `cp -p` of a constant file repeats the version, and advances only the status change time, like a `chmod`.
         let is_rewritten = is_marker_written && current != self.newest;
         if is_rewritten

@@ -225,6 +225,9 @@ impl Supervisor {
                     // A capture that keeps failing takes at most half the time.
                     poll_at = tokio::time::Instant::now() + started_at.elapsed().max(POLLING.retry_interval);
                 }
+                () = Marker::wait_for_events(self.marker.as_ref()) => {
+                    self.marker.as_mut().expect("it has events").watch_new_directories().await;
+                }
             }
         }
     }
