@@ -2,9 +2,11 @@
 
 import contextlib
 import shutil
+import sys
 
 from testbed.cluster import Cluster
 from testbed.regressions.scripts import IN_SCRATCH, create_arguments, write_file
+from testbed.regressions.test_restored_initial_state import repeat_job_from_backup
 from testbed.space import MIB, Space, create_command
 
 
@@ -138,3 +140,24 @@ def test_successor_puts_no_result_without_the_target_of_an_initial_link(
     """
     space.run_job(*create_arguments(space, f"--max-failures 2 {IN_SCRATCH}", script))
     assert ("forcing", 0) not in space.read_all(("forcing", int))
+
+
+def test_restored_job_starts_a_pending_worker_from_its_initial_file(
+    cluster: Cluster, is_control: bool
+) -> None:
+    """In the control, both members have a checkpoint at the time of the backup."""
+    program = """if True:
+        import pathlib, time, tuplelog
+        with tuplelog.open() as process:
+            path = pathlib.Path(f"member-{process.rank}/day")
+            if not process.restore_file(path):
+                process.checkpoint_file(path, wait=True)
+            print("started", flush=True)
+            while not pathlib.Path("go").exists():
+                time.sleep(0.1)
+            path.write_text(str(int(path.read_text()) + 3))
+            process.put(("result", int(path.read_text())))
+    """
+    space = repeat_job_from_backup(cluster, [sys.executable, "-c", program], 1 + is_control)
+    space.wait_for_job_end(60)
+    assert ("result", 6) not in space.read_all(("result", int))

@@ -8,6 +8,7 @@ use std::fs::{self, File, TryLockError};
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::{FileExt, OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
+use std::time::UNIX_EPOCH;
 
 use anyhow::{Context, ensure};
 use tuplelog::AsyncProcess;
@@ -74,8 +75,23 @@ impl Owner {
     }
 }
 
-/// Fails if the canonical `directory` has the state of another job that has not ended, which would pass for the
-/// initial state of `process`.
+/// Returns whether the job of `space` is older than the owner file of `directory`, and than `cluster`.
+///
+/// No id relates a restored cluster to its original, but only a restored one has a job that is older than itself.
+async fn is_job_older_than_owner(
+    cluster: &Cluster,
+    space: &str,
+    directory: &Path,
+) -> anyhow::Result<bool> {
+    let admin = Admin::connect(&cluster.path)?;
+    let events = admin.list_job_events(admin.find_newest_job(space).await?.id, 0).await?;
+    let finished_at = get_path(directory).metadata()?.modified()?;
+    let limit = finished_at.min(cluster.path.metadata()?.modified()?);
+    Ok(events.iter().any(|(_, event)| !event.time.is_zero() && UNIX_EPOCH + event.time < limit))
+}
+
+/// Fails if the canonical `directory` has the state of another job that has not ended, or the final state of the
+/// original of a restored `process`. Either would pass for its initial state.
 pub(super) async fn check_initial_state(
     process: &AsyncProcess,
     cluster: &Cluster,
@@ -95,6 +111,14 @@ pub(super) async fn check_initial_state(
          finished; give this job another --state-dir, or delete {:?} to start from that state",
         owner.name,
         owner.space,
+        owner.cluster_id,
+        get_path(directory)
+    );
+    ensure!(
+        (&owner.space, &owner.name) != (&own.space, &own.name)
+            || !is_job_older_than_owner(cluster, &own.space, directory).await?,
+        "{directory:?} has the final state of this process in cluster {}, which has run it since the backup \
+         of this job; put its initial files back, and delete {:?}",
         owner.cluster_id,
         get_path(directory)
     );
