@@ -179,7 +179,9 @@ about 3,800 results for each release was lost or doubled.
   [block without a proof](exclusions.md#what-still-blocks), but that was not shown. Replication and storage have not changed since d6af04a5. Seed 357 later showed
   the same symptoms, and its [causes are fixed](bugs/token-lost-beside-retired-voter.md).
 - 5000055000 at 6c104ebe, and none of 8 variations: a server reboots 5 s after another has died, and stays unverified. It had excluded the dead one in three shards, and not in the fourth.
-  Why is not known. The seed passes at 327fb7b9, with another schedule.
+  A later reading of its log found that the fourth still had an exclusion of that server from 36 s earlier, which the follower had never ended. A superseded process had since retired that replica
+  in memory, which at that commit discarded the token. So no proof was possible. The discard is inferred from the code. [It is fixed](bugs/token-lost-beside-retired-voter.md), and so is
+  [the exclusion that outlasts the silence](bugs/reboot-beside-hung-disk.md). The seed passes at 327fb7b9, with another schedule.
 - 52177 at 919c1b98, and 7 at a commit of that day: the same block. One replica of a shard is retired for an old or damaged disk while the other two reboot, and they wait for it although its server runs.
   Only the logs were read. They too resemble seed 357.
 - 1000053087, also at 327fb7b9: a worker is killed 4 ms after its start, before its `open`, in a resumed job with five workers and three slots. No work is lost. The simulator finds no cause;
@@ -217,3 +219,6 @@ At 131d0fab, two of 2,740 seeds failed, and no answer was wrong. They were 1,200
   the 60 s that a stall may take. Healing does not end a drain, so one now lasts at most 40 s, as every other fault of a machine does. 1000000285 had the same symptoms.
 - 12000785: a healthy worker is moved (P6). The only server loses its power at about second 43, and all datagrams are lost. From second 50.5 on the link of one agent counts as
   `Unreachable`, and it is blamed at 55. [A lost fetch had a timeout of 30 s](bugs/failed-connections-raise-fetch-timeout.md). None of 700 variations fails, and none of 700 at 81579a27, so the comparison does not show whether it is new.
+
+At 702568c9, none of 1,282 new seeds failed: 600 protocol, 240 features, 200 streams, 100 each of gangs and supervision, 40 limits and 2 stability, in blocks from offset 13000000 of each class.
+With only the fixes of the fetch, the joining member and the simulator added, none of 290 failed: 160 from 13100000, 50 from 1013100000, 40 from 4013100000, 16 from 5013100000 and 24 from 6013100000.
