@@ -186,7 +186,9 @@ about 3,800 results for each release was lost or doubled.
   Only the logs were read. They too resemble seed 357.
 - 1000053087, also at 327fb7b9: a worker is killed 4 ms after its start, before its `open`, in a resumed job with five workers and three slots. No work is lost. The simulator finds no cause;
   the lending of slots is the likely one. At 19ba1f68, 2 of 100 variations fail so. In both, the victim has never opened, and an awaited worker starts on its agent in the same instant. That is a loan,
-  which the check excuses only after an `open`. It now also excuses a worker that starts behind the closed barrier while another process lacks a worker. Variation 59 failed at 702568c9, and passes with that.
+  which the check excuses only after an `open`. The check is unchanged. Variation 59 fails so at 702568c9: three workers without a log get the slots, and one lends its own 4 ms later.
+  4b7e160a excused each worker that starts behind the closed barrier while another process lacks one, and was reverted. A second model found that it excused any end of nearly every resumed worker for 5 s.
+  A strict check would excuse only an unopened worker whose end the control state shows as a loan.
 - 2500001206 is [fixed since](slow-disks.md). Beside a disk that takes 1.1 s for each job, one of four variations has 88% of its speed, where 90% are required. The server gives up its leaderships within a second,
   but frees files more slowly than it writes them. In one trace its chunk log grew from 4.4 to 6.2 MB with 3.1 MB live, and 1.5 MB only waited for their removal. The job
   then stands still for 3 to 7 s, until the server is bypassed. Just before d9d29ff, two of four variations had 68 and 82%; those were not traced. No run lost data or restarted
@@ -213,12 +215,12 @@ at a later one. 2000900003 passed all of four variations. `test_open_simulator_s
 ## The seeds of 0.12.0
 
 At 131d0fab, two of 2,740 seeds failed, and no answer was wrong. They were 1,200 from 12000000, 480 each from 1012000000 and 4012000000, 144 from 3012000000,
-200 each from 5012000000 and 6012000000, and 36 stability seeds from 2000000000. Both failures are fixed since.
+200 each from 5012000000 and 6012000000, and 36 stability seeds from 2000000000. The first failure is open.
 
 - 1012000133, and none of 60 variations: the job never ends beside a full disk. The simulator is wrong. It drains the only agent, and draws 74 s for that, which outlasts
-  the 60 s that a stall may take. Healing does not end a drain, so one now lasts at most 40 s, as every other fault of a machine does. 1000000285 had the same symptoms.
+  the 60 s that a stall may take. Healing does not end a drain. A limit of 40 s in 4b7e160a was reverted, because it removed the long drains of all seeds. The stall should instead not count while a drain leaves no agent. 1000000285 had the same symptoms.
 - 12000785: a healthy worker is moved (P6). The only server loses its power at about second 43, and all datagrams are lost. From second 50.5 on the link of one agent counts as
   `Unreachable`, and it is blamed at 55. [A lost fetch had a timeout of 30 s](bugs/failed-connections-raise-fetch-timeout.md). None of 700 variations fails, and none of 700 at 81579a27, so the comparison does not show whether it is new.
 
 At 702568c9, none of 1,282 new seeds failed: 600 protocol, 240 features, 200 streams, 100 each of gangs and supervision, 40 limits and 2 stability, in blocks from offset 13000000 of each class.
-With only the fixes of the fetch, the joining member and the simulator added, none of 290 failed: 160 from 13100000, 50 from 1013100000, 40 from 4013100000, 16 from 5013100000 and 24 from 6013100000.
+With only the fixes of the fetch and the joining member, and the reverted 4b7e160a, none of 290 failed: 160 from 13100000, 50 from 1013100000, 40 from 4013100000, 16 from 5013100000 and 24 from 6013100000.

@@ -240,9 +240,7 @@ impl World {
             }
             FaultKind::DrainAgent => {
                 let index = environment.random.choice(0..self.machines.len())?;
-                // It outlasts the healing, and a job has no progress while its only agent is drained.
-                let duration = (environment.draw_duration(environment.scenario.settings.lease))
-                    .min(MAX_MACHINE_FAULT_DURATION);
+                let duration = environment.draw_duration(environment.scenario.settings.lease);
                 let agent = self.machines[index].agent_id;
                 self.operator.drain_agent(environment.now, agent, index, duration)?;
             }

@@ -450,11 +450,6 @@ impl Machine {
                 .worker_machines
                 .extend(record.executions.clone().map(|index| (index, self.index)));
             job.supervision.record_start(&assignment, self.index, record.executions.clone())?;
-            if let Some(worker_id) = record.get_worker_id()
-                && job.has_started_process_without_execution()
-            {
-                job.supervision.record_start_beside_waiting_process(worker_id, environment.now);
-            }
             match record.get_worker_id().filter(|_| record.is_gang) {
                 Some(worker_id) => {
                     job.launch_gang(environment, &assignment, worker_id, endpoints)?

@@ -237,15 +237,6 @@ impl SupervisionHistory {
         }
     }
 
-    /// Records that `worker_id` starts while another process lacks a worker. Behind the replay barrier of its
-    /// job, it may have to yield its slot before it has opened.
-    pub fn record_start_beside_waiting_process(&mut self, worker_id: usize, now: Instant) {
-        let Some(worker) = self.workers.get(&worker_id) else { return };
-        if has_closed_barrier(&self.control_state, worker.assignment.process) {
-            self.record_barrier_wait(worker_id, now, true);
-        }
-    }
-
     pub fn record_program_failure(&mut self, worker_id: usize) {
         self.failing_processes
             .extend(self.workers.get(&worker_id).map(|own| own.assignment.process));
