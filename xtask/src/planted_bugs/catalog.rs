@@ -223,7 +223,7 @@ pub const PLANTED_BUGS: &[PlantedBug] = &[
         class: Features,
         substitutions: &[Substitution {
             path: "crates/tuplelog-service/src/control/health/evidence.rs",
-            original: "self.processes.record_message(owner, age.min(SERVERS.heartbeat_interval), now);",
+            original: "self.processes.record_message(owner, age, now);",
             replacement: "",
         }],
     },
