@@ -87,9 +87,37 @@ All of it took 824 core-hours. About 200 went to errors of my scripts, of which 
 | Standbys | A promotion waits for the election and then 1.5 s, and the first call for another 0.5 to 0.8 s. | |
 | 5 TB | It needs step 1, and about 600 core-hours. | |
 
-All builds after 0.11.0 fenced the chunk shards in the background, which [was withdrawn](bugs/background-chunk-fence-diverges.md) after these runs. So the release can recover more slowly.
+All builds after 0.11.0 fenced the chunk shards in the background, which [was withdrawn](bugs/background-chunk-fence-diverges.md) after these runs. The next section measures the release.
 
 ## The release, with all fences
 
 The question for separate machines: what do the fences of the chunk shards cost in step 1, and which figures hold for the final code? It needs the cluster of the last runs, 80 servers of 6 cores and 80 worker
 machines, because a smaller one does not carry the rate. The script is first tried on ten small machines. Steps 3 and 4 stay off separate machines unless step 1 holds.
+
+The build was 33714ec9, which also counts the lease of an agent from its link report, and evicts a server whose load is new. The three runs shared one set of machines. All were verified, and restarted no survivor.
+In none did the control shard stall for over 0.4 s, so its leader survived. The samples were `/proc/stat` at six times, so *servers* here gives: computing, in interrupts, waiting for the disk, taken by the host, idle.
+
+| Run | Survivors before and after the fault, thousand/s | Last caught up, s | Longest call, s | Evicted at the end |
+|---|---|---|---|---|
+| 1 | 300, 274 | **14.1** | **7.4** | 2 |
+| 2 | 303, 280 | 11.5 | **2.7** | 0 |
+| 3 | 306, 256 | 11.3 | **2.3** | 2 |
+
+This is run 1, with the last worker of runs 2 and 3 in parentheses.
+
+| Phase | 50% | 90% | Last | Limit | Up to the 90% | Why the last were last |
+|---|---|---|---|---|---|---|
+| Steady calls | 13 ms | 39 ms | slowest 1%: 100 ms | 14 ms under this load | Servers: 40, 6, 4, 7, 44%. Worker machines are 48% busy. | The host took up to 55% of single servers. |
+| Detection | 9.97 | 9.97 | 10.07 (10.06, 10.09) | 10.0 from the last renewal | All wait for the lease. Servers: 37, 5, 4, 7, 47%. | No tail. |
+| Claim, restore | 10.14 | 10.19 | 10.66 (10.49, 10.75) | 10.03 | | Not traced. |
+| Fences | 12.38 | 12.40 | 12.41 (10.69, 11.05) | 10.07 | In all of `open`, a worker computes for 1%. Servers: 38, 5, 3, 7, 46%. | All ended within 30 ms, so they waited for one shard. |
+| Replay | 12.50 | 12.77 | 13.68 (11.45, 11.30) | 10.09 | They fetch 0.35 GB. A worker computes for 9%. | Single replays took 1.3 s. |
+| First new call | 12.53 | 12.97 | **14.14** (11.49, 11.31) | **10.1** | | One call took 1.7 s longer than the median. |
+
+**The fences usually take 0.2 s, and took 2.2 s beside a slow server.** In run 1, a server was evicted before the fault, and eight of its replicas were behind, six of them of chunk shards. A shard that then loses
+a replica in the rack commits at the speed of that one. That this held up the fences is inferred: the shard was not identified. So the withdrawal of the background fences may have cost that run 2 s, and the others nothing that shows.
+
+**The lease of an agent no longer adds to the detection,** which ended by 10.1 s in all three runs. No run was made without that change.
+
+**Step 1 still does not hold.** The rate is carried before the fault, but the calls are over 2 s in every run, the rate after the fault is 2 to 10% short, and one recovery is over 12 s. The obstacles above stand. So steps 2 to 4 were not
+run on separate machines. These runs took 140 core-hours.
