@@ -33,16 +33,13 @@ A prototype around `publish` logged a digest of the file that the call replaced.
 
 Both would give a program that follows the manual a wrong answer, to repair one that does not. Neither was adopted.
 
-**Fix, in part.** The replay is refused instead. A call that replaces a file which has changed since the open logs the inode, birth time and modification time of its own file, and the length of the replaced
-one, in the name of its staging directory. A replay fails if it finds that inode written since its own open, with that length, and with other contents than its copy.
+**Failed attempt.** A refusal instead of a repair was built, and reverted. The live call logged the inode and the time of its file, and the length of the one that it replaced. A replay failed if it found that
+inode changed since its own open, with that length, and with other contents than its copy. That spared the publications of other processes. But a model that tested it, and did not write it, showed that one crash
+then failed the jobs of two programs that 0.9.0 recovers:
 
-No `publish` of another process keeps the inode. A write in place by another process ends at most that incarnation, because it is older than the open of the next. The program that writes the path does so in each
-incarnation, so its job fails. That also hits one that would have replaced the wrong file in its next cycle: a consumer may read it before that.
+- One sets the time of each file that it has published, whose contents have a timestamp.
+- One writes a placeholder at the path in each cycle, so its next `publish` replaces the wrong file.
 
-**What remains.** The first file stays if the program creates it with a new inode, writes it before its open, or gives it another length in each run, and in a hot standby or without birth times. A new inode
-has the trace of the right program above. A refusal of that would hit every replay of workers that keep publishing at one path.
+**What remains.** The replay keeps the first file. Left to try, for a write in place: log a digest of the published file too, and refuse only the `finish`, if no later `publish` has replaced the file.
+A program that creates a new inode has the trace of the right program above, so no fix exists for it.
 `test_replay_repeats_a_publication_over_a_file_of_the_program` is expected to fail.
-
-**Cost.** One `lstat` for each `publish`. One that replaces a file of its own run also moves its file to a second staging directory. Not measured.
-
-**Tests.** `test_replay_that_overwrites_its_publication_is_refused` and `test_replay_keeps_a_change_of_another_process`.

@@ -170,12 +170,10 @@ def test_sole_replica_notices_a_damaged_end_after_a_crash(
 def test_replay_repeats_a_publication_over_a_file_of_the_program(
     space: Space, is_control: bool
 ) -> None:
-    """A write in place is refused, but a new file looks like that of another process."""
     path = space.create_directory() / "state.nc"
     for _ in range(1 if is_control else 2):
         with contextlib.closing(space.open()) as process:
-            path.with_name("background.nc").write_text("background")
-            path.with_name("background.nc").rename(path)
+            path.write_text("background")
             process.create_staging_path(path).write_text("analysis")
             process.publish(path)
     assert path.read_text() == "analysis"

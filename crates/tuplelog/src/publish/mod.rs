@@ -6,7 +6,6 @@
 //! newer file, and a replay only [recreates](recreation) a file that is missing, or that it has undone.
 
 mod existing_file;
-mod overwrite;
 mod recreation;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -23,7 +22,6 @@ use tuplelog_session::DivergenceCause;
 
 pub(crate) use self::recreation::format_origin;
 use self::recreation::{RecreationMarkers, remove_process_markers};
-use crate::restart_directory::read_file_clock;
 use crate::restart_file::{StableReader, resolve_destination, resolve_parent};
 use crate::{AsyncProcess, Bytes, Error, Result, Value};
 
@@ -35,8 +33,6 @@ pub(crate) struct StagedFiles {
     /// The part of the name of a staging directory that is the same in every incarnation.
     pub process_prefix: String,
     incarnation: Incarnation,
-    /// On the clock of file times.
-    opened_at: (i64, i64),
     /// Whether the handle must not change the directories of the destinations.
     is_read_only: bool,
     /// By absolute destination. A drop deletes them.
@@ -62,7 +58,6 @@ impl StagedFiles {
         Self {
             process_prefix: format!("{STAGING_PREFIX}{cluster_hash:016x}-{process}-"),
             incarnation,
-            opened_at: read_file_clock(),
             is_read_only,
             staging_directories: BTreeMap::new(),
             cleaned_directories: BTreeSet::new(),
@@ -110,24 +105,6 @@ impl Destination {
 
     fn get_path(&self) -> PathBuf {
         self.directory.join(&self.file_name)
-    }
-
-    /// Moves the staged file to a directory with the [evidence](overwrite) for a replay, if that needs any.
-    fn add_overwrite_suffix(
-        &self,
-        directory: TempDir,
-        opened_at: (i64, i64),
-    ) -> io::Result<TempDir> {
-        let staged_path = directory.path().join(&self.file_name);
-        let Some(suffix) = overwrite::create_suffix(&self.get_path(), &staged_path, opened_at)
-        else {
-            return Ok(directory);
-        };
-        let name = directory.path().file_name().expect("a staging directory has a name");
-        let new_directory = (tempfile::Builder::new().prefix(name).rand_bytes(0).suffix(&suffix))
-            .tempdir_in(&self.directory)?;
-        fs::rename(staged_path, new_directory.path().join(&self.file_name))?;
-        Ok(new_directory)
     }
 
     /// Makes the file in `staging_directory` durable under its present name.
@@ -207,17 +184,15 @@ impl AsyncProcess {
         let destination =
             Destination::resolve(path).map_err(|cause| self.fail_publication(path, &cause))?;
         let files = self.staged_files.get_mut()?;
-        let (is_read_only, opened_at) = (files.is_read_only, files.opened_at);
+        let is_read_only = files.is_read_only;
         let staging_directory = files.staging_directories.remove(&destination.get_path());
         let (canonical_path, destination, mut staging_directory) = self
             .run_file_operation(move || {
                 let message =
                     "it is not staged; write it to the result of `create_staging_path` first";
-                let mut staging_directory =
+                let staging_directory =
                     staging_directory.ok_or_else(|| io::Error::other(message))?;
                 if !is_read_only {
-                    staging_directory =
-                        destination.add_overwrite_suffix(staging_directory, opened_at)?;
                     destination.sync_staged_file(staging_directory.path())?;
                 }
                 Ok((resolve_parent(&destination.get_path())?, destination, staging_directory))
@@ -258,20 +233,8 @@ impl AsyncProcess {
         } else {
             let (logged_path, markers, target) =
                 (logged_path.clone(), markers.clone(), destination.get_path());
-            let (logged_directory, copy_path) =
-                (logged_directory.clone(), staging_directory.path().join(&destination.file_name));
-            // A standby runs beside the live worker, so its open dates no write.
-            let is_standby = self.is_standby();
             let inspect_paths = move || {
                 let is_renamed = !logged_path.try_exists()?;
-                if is_renamed && !is_restart_file && !is_standby {
-                    overwrite::check_not_overwritten(
-                        &target,
-                        &logged_directory,
-                        &copy_path,
-                        opened_at,
-                    )?;
-                }
                 Ok((is_renamed, is_renamed && (is_restart_file || markers.may_need_copy(&target)?)))
             };
             self.run_file_operation(inspect_paths)

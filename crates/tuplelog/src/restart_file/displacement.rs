@@ -106,7 +106,7 @@ fn is_contained(old_path: &Path, new_path: &Path) -> io::Result<bool> {
 }
 
 /// The files have one length.
-pub(crate) fn are_equal(first_path: &Path, second_path: &Path) -> io::Result<bool> {
+fn are_equal(first_path: &Path, second_path: &Path) -> io::Result<bool> {
     let mut first = BufReader::with_capacity(COMPARED_BLOCK_BYTES, File::open(first_path)?);
     let (mut second, mut buffer) = (File::open(second_path)?, vec![0; COMPARED_BLOCK_BYTES]);
     loop {

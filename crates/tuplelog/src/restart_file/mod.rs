@@ -32,7 +32,7 @@ use tuplelog_protocol::job::AssignmentId;
 use self::claim::{Claimant, DirectoryClaim};
 pub(crate) use self::destination::copy_access;
 pub use self::destination::{resolve_destination, sync_name};
-pub(crate) use self::displacement::{are_equal, displace_foreign_path, displace_path};
+pub(crate) use self::displacement::{displace_foreign_path, displace_path};
 use self::displacement::{is_link_to_input, would_change_input};
 use self::initial_state::InitialRecord;
 use self::lock_list::LockList;
