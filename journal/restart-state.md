@@ -46,7 +46,7 @@ That comparison of times [refused correct scripts](bugs/exec-checks-refuse-right
 The samples are hashed into the mode of the link, which no release applies. A new format would have failed a worker that moves to an agent of 0.9.0 during an
 upgrade. 16 bits name the canonical target, so that a link that now leads elsewhere is not compared, and 15 its contents.
 
-Small targets, and those that a checkpoint has found modified, are [read completely](bugs/write-between-samples.md).
+Small targets are [read completely](bugs/write-between-samples.md).
 
 A linked directory may hold millions of inputs, and gain more. So the lengths and samples of its first 256 entries are compared between two checkpoints, which shows
 a model that rewrites its state there in the first cycle. A restore [compares them too](bugs/write-below-linked-directory.md).

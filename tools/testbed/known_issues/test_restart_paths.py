@@ -31,7 +31,7 @@ def test_restore_notices_a_write_beside_a_new_file_of_a_linked_directory(
 def test_restore_notices_a_write_between_the_samples_of_a_link(
     space: Space, is_control: bool
 ) -> None:
-    """The file is too large to be read without a cause, and no checkpoint has seen a write."""
+    """The file is too large to be read completely."""
     (path := space.create_directory() / "RESTART").mkdir()
     (target := path.with_name("ocean")).write_bytes(contents := bytes(65 * MIB))
     (path / "ocean").symlink_to(target)

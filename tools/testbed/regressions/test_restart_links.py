@@ -61,17 +61,16 @@ def test_checkpoint_refuses_a_second_link_to_a_new_file(space: Space, is_input: 
 
 
 @pytest.mark.parametrize("is_below_link", [False, True])
-@pytest.mark.parametrize(("length", "cycle_count"), [(16 * MIB, 1), (65 * MIB, 2)])
+@pytest.mark.parametrize("cycle_count", [1, 2])
 def test_restore_refuses_a_write_between_the_samples_but_no_touch(
-    space: Space, is_below_link: bool, length: int, cycle_count: int
+    space: Space, is_below_link: bool, cycle_count: int
 ) -> None:
-    """The larger file is read completely only after a checkpoint has found it modified."""
     directory = space.create_directory()
     for name in ("RESTART", "spinup"):
         (directory / name).mkdir()
     path, target = directory / "RESTART", directory / "spinup/ocean"
     target.touch()
-    os.truncate(target, length)
+    os.truncate(target, 16 * MIB)
     (path / "link").symlink_to(target.parent if is_below_link else target)
 
     def write_state(value: int) -> None:

@@ -1,6 +1,8 @@
 """A replay that restores or downloads a file over a later publication repeats that too."""
 
 import contextlib
+import os
+import time
 from pathlib import Path
 
 import pytest
@@ -71,3 +73,18 @@ def test_restore_through_a_link_keeps_a_published_file(space: Space) -> None:
                 if day == 1:
                     process.checkpoint_file(link, wait=True)
                 assert link.read_text() == str(day)
+
+
+@pytest.mark.parametrize("has_placeholder", [False, True])
+def test_replay_may_change_a_path_that_each_cycle_publishes(
+    space: Space, has_placeholder: bool
+) -> None:
+    path = space.create_directory() / "latest.txt"
+    for cycle_count in (3, 4):
+        with contextlib.closing(space.open()) as process:
+            for cycle in range(cycle_count):
+                if has_placeholder:
+                    path.write_text("running")
+                publish_text(process, path, f"cycle {cycle}, created at {time.time_ns()}")
+                os.utime(path, (cycle, cycle))
+    assert path.read_text().startswith("cycle 3")

@@ -25,8 +25,6 @@ const MAX_LISTED_COUNT: usize = 256;
 const LISTED_SAMPLE_BYTES: u64 = 4 << 10;
 /// The targets of one tree are read completely up to this total length, which each restore reads again.
 const MAX_COMPLETE_BYTES: u64 = 64 << 20;
-/// The same, for a link whose target is known to be written. Its samples may miss that write.
-const MAX_MODIFIED_BYTES: u64 = 1 << 30;
 
 /// No restore uses the mode of a link, so that holds the *fingerprint* of the regular files outside the tree to which
 /// it leads: this flag, a hash of their canonical paths and one of their contents. Their times would differ between
@@ -51,8 +49,6 @@ struct Target {
     contents_hash: Option<u64>,
     /// That of all bytes. It is `contents_hash` if the samples cover the file, and otherwise `None` until it is needed.
     complete_hash: Option<u64>,
-    /// Whether the file has had several versions that its samples do not cover.
-    is_modified: bool,
     /// Whether a crashed incarnation may have written this version after the restored checkpoint. A replay then
     /// writes the file again.
     is_unverified: bool,
@@ -63,6 +59,8 @@ struct Target {
 pub(crate) struct LinkTargets {
     /// The canonical directories that a successor has under another path, and without their contents.
     pub temporary_directories: Vec<PathBuf>,
+    /// Whether the model may change the tree during this checkpoint, which then reads only the samples of a target.
+    pub is_model_running: bool,
     /// The links of the last saved or restored tree that have led out of it at a checkpoint, relative to its root.
     pub resolved_links: HashSet<PathBuf>,
     /// The regular files to which the last saved or restored tree links, by canonical path and by whether the link names
@@ -105,11 +103,7 @@ impl LinkTargets {
                 let earlier = self.targets.get(&(path.clone(), is_direct)).copied();
                 let target = earlier
                     .filter(|earlier| earlier.version == get_version(&metadata))
-                    .unwrap_or_else(|| {
-                        let target = read_target(&path, &metadata, is_direct);
-                        let is_modified = earlier.is_some() && target.complete_hash.is_none();
-                        Target { is_modified, ..target }
-                    });
+                    .unwrap_or_else(|| read_target(&path, &metadata, is_direct));
                 let mut verified = earlier.filter(|earlier| !earlier.is_unverified);
                 if is_direct {
                     // A further link, such as `latest`, may now lead to a new restart file. An old one is an input.
@@ -128,7 +122,8 @@ impl LinkTargets {
                 files.push((path, target));
             }
             if target_path.is_some() || self.resolved_links.contains(entry.get_path()) {
-                let coverage = select_coverage(&mut files, &mut complete_bytes);
+                let coverage =
+                    select_coverage(&mut files, &mut complete_bytes, self.is_model_running);
                 entry.mode = compute_fingerprint(&files, coverage).unwrap_or(FINGERPRINT_FLAG);
                 resolved_links.insert(entry.get_path().to_owned());
             }
@@ -179,17 +174,13 @@ impl LinkTargets {
             let is_equal = compare_contents(&mut files, entry.mode);
             let has_changed =
                 is_equal == Some(false) && !has_only_added_files(&mut files, entry.mode);
-            // Only `is_modified` gives such files that coverage.
-            let is_modified = find_coverage(&files, entry.mode) == Some(Coverage::Complete)
-                && sum_lengths(&files) > MAX_COMPLETE_BYTES;
             for (path, target) in files {
                 let is_direct = path == target_path;
                 if let Some(text) = get_link_text(entry).filter(|_| is_direct) {
                     self.direct_targets.insert((entry.get_path().into(), text.into()), target);
                 }
                 let is_unverified = !is_direct && is_equal != Some(true);
-                let target = Target { is_unverified, is_modified, ..target };
-                self.targets.insert((path, is_direct), target);
+                self.targets.insert((path, is_direct), Target { is_unverified, ..target });
             }
             if has_changed {
                 let message = format!(
@@ -232,7 +223,7 @@ fn list_target_files(root: &Path, target: Option<&Path>) -> Vec<(PathBuf, Metada
     files
 }
 
-pub(crate) fn read_file_clock() -> (i64, i64) {
+fn read_file_clock() -> (i64, i64) {
     let time = clock_gettime(ClockId::RealtimeCoarse);
     (time.tv_sec, time.tv_nsec)
 }
@@ -246,22 +237,25 @@ fn read_target(path: &Path, metadata: &Metadata, is_direct: bool) -> Target {
     let contents_hash = hash_samples(path, metadata.len(), sample_bytes).ok();
     let complete_hash = contents_hash.filter(|_| metadata.len() <= SAMPLE_COUNT * sample_bytes);
     let version = get_version(metadata);
-    Target { version, contents_hash, complete_hash, is_modified: false, is_unverified: false }
+    Target { version, contents_hash, complete_hash, is_unverified: false }
 }
 
 fn sum_lengths(files: &[(PathBuf, Target)]) -> u64 {
     files.iter().fold(0, |sum, (_, target)| sum.saturating_add(target.version.0))
 }
 
-/// Reads `files` completely, and adds their length to `complete_bytes`, unless that would exceed its limit.
+/// Reads `files` completely, and adds their length to `complete_bytes`, unless that would exceed `MAX_COMPLETE_BYTES`.
 ///
 /// A difference that only this shows refuses a restore, but no checkpoint: the successor of a refused program would
 /// continue with the later file if its checkpoint has only samples.
-fn select_coverage(files: &mut [(PathBuf, Target)], complete_bytes: &mut u64) -> Coverage {
-    let is_modified = files.iter().any(|(_, target)| target.is_modified);
-    let limit = if is_modified { MAX_MODIFIED_BYTES } else { MAX_COMPLETE_BYTES };
+fn select_coverage(
+    files: &mut [(PathBuf, Target)],
+    complete_bytes: &mut u64,
+    is_model_running: bool,
+) -> Coverage {
     let total_bytes = complete_bytes.saturating_add(sum_lengths(files));
-    if total_bytes > limit
+    if total_bytes > MAX_COMPLETE_BYTES
+        || is_model_running && files.iter().any(|(_, target)| target.complete_hash.is_none())
         || files.iter().all(|(_, target)| target.complete_hash == target.contents_hash)
         || compute_fingerprint(files, Coverage::Samples).is_none()
         || read_complete_hashes(files).is_err()
@@ -320,7 +314,7 @@ fn find_coverage(files: &[(PathBuf, Target)], fingerprint: u32) -> Option<Covera
 fn compare_contents(files: &mut [(PathBuf, Target)], fingerprint: u32) -> Option<bool> {
     let coverage = find_coverage(files, fingerprint)?;
     if coverage == Coverage::Complete {
-        if sum_lengths(files) > MAX_MODIFIED_BYTES {
+        if sum_lengths(files) > MAX_COMPLETE_BYTES {
             return Some(false);
         }
         read_complete_hashes(files).ok()?;

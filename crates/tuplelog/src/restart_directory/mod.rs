@@ -28,7 +28,7 @@ pub use self::capture::{ChangeTime, WriteVersion, read_write_version};
 use self::extraction::StagedTree;
 pub use self::extraction::remove_tree;
 pub(crate) use self::index::MAGIC;
-pub(crate) use self::links::{LinkTargets, read_file_clock};
+pub(crate) use self::links::LinkTargets;
 use crate::host_program::run_blocking;
 use crate::limits::CHUNK_BYTES;
 use crate::restart_file::{PredecessorWait, describe_error, displace_foreign_path};
@@ -99,6 +99,7 @@ impl AsyncProcess {
         let scanned_path = path.clone();
         let describe = move |cause| describe_error("read restart directory", &path, &cause);
         let mut targets = self.lock_restart_files()?.link_targets.clone();
+        targets.is_model_running = marked_at.is_some();
         let start_capture =
             move || Ok((Capture::start(&scanned_path)?.check_links(&mut targets)?, targets));
         let (capture, targets) = self.run_file_operation(start_capture).await.map_err(&describe)?;
