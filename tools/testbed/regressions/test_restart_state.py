@@ -501,6 +501,23 @@ def test_marker_does_not_save_a_change_in_a_new_directory(space: Space, is_watch
     assert export_state(space) == {}
 
 
+@pytest.mark.parametrize("is_deleted", [False, True])
+def test_marker_saves_a_set_that_replaces_its_directory(space: Space, is_deleted: bool) -> None:
+    """The model stops `exec`, so that the new marker precedes the watch of its directory."""
+    removal = "rm RESTART/marker; rm -r RESTART" if is_deleted else "mv RESTART old"
+    script = f"""
+        kill -STOP $PPID
+        touch RESTART/marker RESTART/log
+        {removal}
+        mkdir RESTART; echo 1 > RESTART/step; touch RESTART/marker
+        kill -CONT $PPID
+        wait_for_file end
+    """
+    space.submit_job(*create_arguments(space, f"{IN_PLACE} --marker RESTART/marker", script))
+    wait_until(lambda: export_state(space) or "are not saved" in space.control_job("logs"))
+    assert "step" in str(export_state(space))
+
+
 def test_marker_watches_a_new_directory_before_the_next_poll(space: Space) -> None:
     """Each attempt follows the last watch at once, and so a poll, if only that adds watches."""
     model = """if True:

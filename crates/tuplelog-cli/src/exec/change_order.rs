@@ -29,7 +29,7 @@ pub(super) struct ChangeOrder {
     state_directory: PathBuf,
     marker_watch: Option<i32>,
     state_watches: HashSet<i32>,
-    /// `None` unless this machine has written the marker since [`Self::forget_marker`].
+    /// `None` unless this machine has written the current marker since [`Self::forget_marker`].
     has_later_change: Option<bool>,
     /// Whether the next `CLOSE_WRITE` of the marker ends a write or a `touch`.
     is_marker_open: bool,
@@ -76,7 +76,11 @@ impl ChangeOrder {
     }
 
     fn watch_roots(&mut self) {
-        self.marker_watch = self.marker_path.parent().and_then(|parent| self.add_watch(parent));
+        let watch = self.marker_path.parent().and_then(|parent| self.add_watch(parent));
+        // The order is that of a marker in the replaced directory.
+        if std::mem::replace(&mut self.marker_watch, watch) != watch {
+            self.has_later_change = None;
+        }
         self.state_watches.extend(self.add_watch(&self.state_directory));
     }
 
@@ -131,7 +135,10 @@ impl ChangeOrder {
             if flags.contains(ReadFlags::QUEUE_OVERFLOW) {
                 self.has_later_change = None;
             } else if is_marker {
-                if is_change || self.is_marker_open && flags.contains(ReadFlags::CLOSE_WRITE) {
+                if flags.intersects(ReadFlags::DELETE | ReadFlags::MOVED_FROM) {
+                    self.has_later_change = None;
+                } else if is_change || self.is_marker_open && flags.contains(ReadFlags::CLOSE_WRITE)
+                {
                     self.has_later_change = Some(false);
                 }
                 self.is_marker_open =
