@@ -11,7 +11,8 @@ objects are, which finds a recent `os.fdopen`. A full search at each checkpoint 
 
 **What remains.** A stream from `os.fdopen` that survives two garbage collections before the next checkpoint is missed until the result expires, after 100 times the duration of a search.
 
-**Cost.** A search of the young objects at each checkpoint, while a file without a stream is open.
+**Cost.** A search of the young objects at each checkpoint, while a file without a stream is open. With `gc.disable()`, or if that file is reopened between checkpoints, it covers all objects:
+140 to 165 ms for 3 million in a debug build, instead of 1 to 3 ms. `test_checkpoint_beside_a_file_without_a_stream_does_not_search_the_heap` shows that.
 
 **Test.** `test_checkpoint_flushes_a_file_that_had_no_stream_at_the_last_one`.
 

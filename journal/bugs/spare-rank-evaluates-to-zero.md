@@ -24,10 +24,12 @@ For `atoi`, the last of these was tried, and the others were rejected by reasoni
 they name and the program files for `TUPLELOG_RANK` and `TUPLELOG_SIZE`. After a match, a worker starts with the true values, and a spare exits before its program starts.
 A refusal would fail a right program that only prints the variable. Dropping the spares at the submission would make `run --resume` differ from a stored job.
 
+**A regression.** The first version recognized `tuplelog exec` only as the first word, so `env X=1 tuplelog exec` lost its spares. A model that tested the change found that. Only the words before it are searched now.
+
 **What remains.** A library, a module, or a model that a script starts and that is no `--program-file`; and an executable with a static client, which has those names itself.
 `test_atoi_in_an_undeclared_model_gives_no_two_workers_one_rank` is expected to fail. A search of the pinned files by the client at its open, followed by a new start with the true values, is left to try.
 
-**Cost.** A right program that only prints the variable loses its spares, so its recovery includes its start; two tests were such programs. Each start in a group with spares reads those files:
+**Cost.** A right program that only prints the variable loses its spares, so its recovery includes its start; two tests were such programs. So does one whose docstring names it, which `test_docstring_that_names_the_rank_variable_keeps_the_spares` shows. Each start in a group with spares reads those files:
 256 KiB of a script, and up to 64 MiB of an executable.
 
 **Tests.** `tools/testbed/regressions/test_spare_ranks.py`.

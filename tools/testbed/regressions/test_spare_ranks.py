@@ -69,8 +69,11 @@ def test_successor_of_a_rank_reader_gets_its_rank(space: Space, command: list[st
     assert sorted(space.read_lines("ranks")) == ["0 0", "0 0", "1 1", "1 1"]
 
 
-def test_script_under_exec_keeps_its_spares(space: Space) -> None:
+@pytest.mark.parametrize("wrapper", [[], ["env", "OMP_NUM_THREADS=1"], ["nice"]], ids=" ".join)
+def test_script_under_exec_keeps_its_spares(space: Space, wrapper: list[str]) -> None:
     script = 'tuplelog tuple put rank "$TUPLELOG_RANK"'
-    space.submit_job(*create_arguments(space, f"-n 2 --spares {IN_SCRATCH}", script))
+    arguments = create_arguments(space, f"-n 2 --spares {IN_SCRATCH}", script)
+    index = arguments.index("tuplelog")
+    space.submit_job(*arguments[:index], *wrapper, *arguments[index:])
     assert "no spares" not in space.wait_for_job()
     assert sorted(space.read_all(("rank", int))) == [("rank", 0), ("rank", 1)]

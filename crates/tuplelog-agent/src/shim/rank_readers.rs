@@ -23,14 +23,16 @@ const OVERLAP_BYTES: usize = 32;
 
 /// Returns whether the worker has the placeholders, and its command, a file in that or a program file names one.
 pub(super) fn is_rank_reader(metadata: &WorkerMetadata) -> bool {
-    let command = &metadata.launch.command;
-    // `tuplelog exec` sets the variables after its open.
-    let is_client = command.first().is_some_and(|word| Path::new(word).ends_with("tuplelog"));
-    if is_client
-        || metadata.get_variable(environment::RANK) != Some(environment::UNKNOWN_UNTIL_OPEN)
-    {
+    if metadata.get_variable(environment::RANK) != Some(environment::UNKNOWN_UNTIL_OPEN) {
         return false;
     }
+    // `tuplelog exec` sets the variables after its open, so only a wrapper before it, such as `env`, gets the placeholders.
+    let command = &metadata.launch.command;
+    let client_index = (0..command.len()).find(|&index| {
+        Path::new(&command[index]).ends_with("tuplelog")
+            && (index == 0 || command.get(index + 1).is_some_and(|word| word == "exec"))
+    });
+    let command = &command[..client_index.unwrap_or(command.len())];
     let directory = Path::new(metadata.launch.working_directory.as_deref().unwrap_or("."));
     let search_path =
         metadata.get_variable("PATH").map(Into::into).or_else(|| std::env::var_os("PATH"));
@@ -40,7 +42,8 @@ pub(super) fn is_rank_reader(metadata: &WorkerMetadata) -> bool {
         candidates.map(|path| directory.join(path).join(word)).find(|path| path.is_file())
     };
     let program_files =
-        metadata.get_variable(environment::PROGRAM_FILES).unwrap_or_default().lines();
+        metadata.get_variable(environment::PROGRAM_FILES).filter(|_| client_index.is_none());
+    let program_files = program_files.unwrap_or_default().lines();
     let words = command.iter().take(MAX_WORD_COUNT).map(String::as_str).chain(program_files);
     let mut paths =
         words.map(|word| directory.join(word)).chain(command.first().and_then(find_program));
