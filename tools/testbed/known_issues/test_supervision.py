@@ -1,14 +1,16 @@
 """Workers that start again although they have not crashed."""
 
+import contextlib
+
 import pytest
 
 from testbed.cluster import Cluster
 from testbed.known_issues.workers import RECOVERY_TIMEOUT_SECONDS, find_agent, start_cluster
-from testbed.network import drop_packets
+from testbed.network import drop_packets, limit_rate
 from testbed.processes import kill_processes
 from testbed.regressions.scripts import create_arguments, write_file
 from testbed.space import create_command
-from testbed.waiting import wait_until
+from testbed.waiting import poll_until, wait_until
 
 
 @pytest.mark.parametrize("is_first_machine", [True, False])
@@ -68,3 +70,27 @@ def test_worker_stays_for_a_lease_after_the_last_call_of_any_stream(
     with drop_packets("ip saddr 127.255.0.1", "ip daddr 127.255.0.1"):
         restart_time = float(wait_until(lambda: space.read_lines("starts")[1:], 120)[0])
     assert restart_time - float(space.read_lines("calls-1")[-1]) >= 0.9 * lease_seconds
+
+
+def test_inbound_queue_promotes_no_hot_standby(cluster: Cluster, is_control: bool) -> None:
+    """The machine keeps sending to the servers, and the fault is shorter than the lease."""
+    program = """
+    import os, time, tuplelog
+    with tuplelog.open() as process:
+        for step in range(10**9):
+            process.put(("x", step, bytes(1_500_000 if step % 10 == 9 else 10)))
+            process.take(("x", step, bytes))
+            if not process.is_replaying:
+                print(os.environ["TUPLELOG_SOURCE_IP"], file=open("addresses", "a"), flush=True)
+                time.sleep(0.1)
+    """
+    space = start_cluster(cluster, "--agents 3", lease_seconds=20)
+    space.submit_job("--standby=hot", *create_command(program))
+    wait_until(lambda: len(space.read_lines("addresses")) >= 60, 120)
+    addresses = [space.read_lines("addresses")[-1]]
+    initial_count = len(space.read_lines("addresses"))
+    queue = limit_rate("dst", addresses, "2mbit", "bfifo limit 1m", 65536)
+    with contextlib.nullcontext() if is_control else queue:
+        assert not poll_until(
+            lambda: set(space.read_lines("addresses")[initial_count:]) - set(addresses), 10
+        )
