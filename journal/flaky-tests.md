@@ -52,3 +52,11 @@ space with unreserved ones, which other shards admit. Only a reservation for eve
 
 UCX takes nodes with one kernel for one host, and its shared memory fails across PID namespaces, with System V segments too. With TCP alone, every member hung in its first `MPI_Finalize`, a
 [fault of MPICH 4.0.2](gangs.md). The scenario therefore links the model with a replacement that only tells the launcher. The example's own test uses the real one.
+
+## A closed worker whose standby never ran
+
+`closed_worker_gets_a_standby_only_when_it_dies_whatever_its_agent_does` failed once, at a load of 300: no standby started after the kill beside a hung agent. The job had only the output of its first assignment, and no
+standby had exited. The test took the first process with the name of the worker, and a standby that a loaded machine starts has that name too. So it probably killed such a standby after its end, and never the worker.
+That is inferred: 24 copies on four cores only timed out. The test now finds the worker by its pid.
+
+The failure then hung for ten minutes, because the report of a failed test opened the log of an agent, which this test replaces by a FIFO. It now skips those.

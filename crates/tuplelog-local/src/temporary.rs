@@ -68,7 +68,9 @@ impl LocalCluster {
     /// Shows why a test has failed, before the logs are removed.
     fn print_log_tails(&self) {
         for node in self.nodes() {
-            let log = std::fs::read_to_string(self.get_log_path(&node.name)).unwrap_or_default();
+            // Some tests replace a log by a FIFO, whose open would block.
+            let path = Some(self.get_log_path(&node.name)).filter(|path| path.is_file());
+            let log = path.and_then(|path| std::fs::read_to_string(path).ok()).unwrap_or_default();
             let lines = Vec::from_iter(log.lines());
             let tail = lines[lines.len().saturating_sub(LOG_TAIL_LINE_COUNT)..].join("\n");
             eprintln!("The log of {} ends with:\n{tail}", node.name);

@@ -246,12 +246,12 @@ fn standby_changes_nothing_in_a_second_cluster() {
     assert!(error.contains("before its promotion"), "the open was not refused: {error}");
 }
 
-/// Closes its process, creates the file `CLOSED`, and computes.
+/// Closes its process, writes its pid and a newline to the file `CLOSED`, and computes.
 #[test]
 #[ignore = "this is the worker of another test"]
 fn run_closed_worker() {
     drop(tuplelog::open().unwrap());
-    std::fs::write(std::env::var("CLOSED").unwrap(), "").unwrap();
+    std::fs::write(std::env::var("CLOSED").unwrap(), format!("{}\n", std::process::id())).unwrap();
     std::thread::sleep(Duration::from_mins(10));
 }
 
@@ -282,8 +282,15 @@ fn closed_worker_gets_a_standby_only_when_it_dies_whatever_its_agent_does() {
         arguments[3] = "standbys::run_closed_worker".into();
         arguments.splice(..1, ["env".into(), format!("CLOSED={}", closed_path.display())]);
         let (_job, started_path) = spawn_blocking_job_with(&cluster, &arguments);
-        wait_until("the worker has closed", || closed_path.exists().then_some(()));
-        let (agent, worker) = (find_agent(&cluster), cluster.find_worker("worker-0"));
+        let pid: u32 = wait_until("the worker has closed", || {
+            std::fs::read_to_string(&closed_path).ok()?.strip_suffix('\n')?.parse().ok()
+        });
+        // On a loaded machine a standby may run already, and has the name of its worker.
+        let find_original = |agent: &str| {
+            let mut workers = cluster.0.list_workers(agent).unwrap().into_iter();
+            Some((agent.to_owned(), workers.find(|worker| worker.handle.pid() == pid)?))
+        };
+        let (agent, worker) = agents.into_iter().find_map(find_original).unwrap();
 
         match fault {
             "kill" => cluster.0.kill_node(&agent).unwrap(),
