@@ -60,3 +60,14 @@ standby had exited. The test took the first process with the name of the worker,
 That is inferred: 24 copies on four cores only timed out. The test now finds the worker by its pid.
 
 The failure then hung for ten minutes, because the report of a failed test opened the log of an agent, which this test replaces by a FIFO. It now skips those.
+
+## A held copy of the wrong checkpoint
+
+`test_marked_set_beside_a_script_without_calls_survives_a_lost_machine` once restarted at step 0. It kills the machine once `process inspect` shows a held checkpoint, which a marked set becomes over 2 s after the resume.
+In that run it did so within 0.25 s. The first checkpoint has a held copy too, with the same sequence, and the suspension had followed it by 0.1 s, so its report was probably late. 48 further runs passed.
+The test now waits for that copy to appear and to vanish before it resumes.
+
+## A crash loop beside other writers
+
+`test_crash_loop_with_three_checkpoints_fails_its_job` once reached its timeout: its 15th incarnation waited for the sync of the machine's file systems, which other tests had filled. Its program writes no
+output that matters, so it now turns that sync off. The timeout is unchanged.

@@ -37,7 +37,9 @@ def test_crash_loop_with_three_checkpoints_fails_its_job(space: Space, is_contro
             print("crash", file=file)
         raise RuntimeError("the first step always fails")
     """
-    space.submit_job("--max-failures", "2", *create_command(program, int(not is_control)))
+    # Its checkpoints would otherwise wait for the writes of all parallel tests.
+    options = ["--max-failures", "2", "--env", "TUPLELOG_SYNC_OUTPUT=false"]
+    space.submit_job(*options, *create_command(program, int(not is_control)))
     # 15 is above the 10 crashes that first checkpoints may hide, and --max-failures.
     wait_until(lambda: len(space.read_lines("crashes")) > 15 or space.get_job_state() == "failed")
     assert space.get_job_state() == "failed"

@@ -11,8 +11,8 @@ from testbed.space import Space, create_command
 from testbed.waiting import wait_until
 
 
-def resume_scripts(space: Space, scripts: dict[str, str], *exec_options: str) -> None:
-    """Suspends a job with one group for each script after their checkpoints, and resumes it."""
+def submit_scripts(space: Space, scripts: dict[str, str], *exec_options: str) -> None:
+    """Submits a job with one group for each script, and waits for their first checkpoints."""
     job = ""
     for name, script in scripts.items():
         start = f"""
@@ -30,6 +30,11 @@ def resume_scripts(space: Space, scripts: dict[str, str], *exec_options: str) ->
     job_path = write_file(space, "job.toml", job)
     space.submit_job("--env", "TUPLELOG_SYNC_OUTPUT=false", str(job_path))
     wait_until(lambda: len(space.read_lines("saved")) == len(scripts), 120)
+
+
+def resume_scripts(space: Space, scripts: dict[str, str]) -> None:
+    """Suspends the job of `submit_scripts`, and resumes it."""
+    submit_scripts(space, scripts)
     space.control_job("suspend", "--timeout", "0s")
     space.control_job("resume")
 
@@ -51,7 +56,7 @@ def test_marked_set_beside_a_script_without_calls_survives_a_lost_machine(cluste
     done
     """
     space = start_cluster(cluster, "--agents 3 --slots 1", lease_seconds=15)
-    resume_scripts(space, {"member": member, "truth": "sleep 600"}, "--marker", "RESTART/marker")
+    submit_scripts(space, {"member": member, "truth": "sleep 600"}, "--marker", "RESTART/marker")
 
     def wait_for_start(index: int) -> tuple[int, str]:
         step, ip = wait_until(lambda: space.read_lines("starts")[index:], 120)[0].split()
@@ -61,6 +66,11 @@ def test_marked_set_beside_a_script_without_calls_survives_a_lost_machine(cluste
         report = cluster.query_json("process", "inspect", "--space", space.name, "member-0")
         return report["held_checkpoint_sequence"] is not None
 
+    # The copy of the first checkpoint must come and go, or it would pass for that of a marked set.
+    wait_until(has_held_checkpoint, 120)
+    space.control_job("suspend", "--timeout", "0s")
+    wait_until(lambda: not has_held_checkpoint(), 120)
+    space.control_job("resume")
     resumed_step, ip = wait_for_start(0)
     wait_until(has_held_checkpoint, 120)
     find_agent(cluster, ip).kill_machine()
