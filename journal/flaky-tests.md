@@ -22,6 +22,7 @@ Each of these failed a full run, or a run of the fault harness, and passed when 
 | `standby_does_not_wait_on_an_idle_machine_that_misses_most_servers`, once, and in 0 of 72 repetitions | From its log, and reproduced in a test of the router: the agent [reported one of its three bad links for 3 s](bugs/server-evicted-for-the-links-of-one-machine.md), so that server was evicted. | An unanswered probe makes the agent probe the other servers; `agent_reports_a_second_bad_link_within_a_window_of_the_first`. |
 | `calls_use_tcp_while_udp_is_blocked_and_datagrams_afterwards`, once at a load of 300, and once beside thousands of jobs that synced the disk | By reading: a call that takes over 200 ms is answered by TCP before any datagram is lost, so the path rightly stays in use, and a second call exceeds the bound of the test. | The test waits for the call that loses its datagram, and then allows none. A second reader found that a first version did not count lost replies. Another finds this one as strict, except that the effect of that one call is not checked. |
 | `failures_of_servers_start_no_standby_and_hide_no_silent_machine`, once beside hundreds of other jobs | Reproduced with other pauses: a [former home reported a silence](bugs/former-home-reports-silence.md) while the current ones were paused. | It is told to forget the sender. |
+| `server_with_a_slow_disk_is_named_and_neither_leads_nor_reads_until_it_recovers`, once under load | The test. It summed all bytes of the read threads, which with its cache of 1 KiB also read a block for each entry that they apply. In 25 of 32 runs under load that reached the 100 kB of one value, although no read of a chunk log by the slow server exceeded 4 KiB. | It checks the longest read from a chunk log, once that server has applied the chunks. |
 
 A test that fails with a temporary cluster now prints the end of each node's log.
 

@@ -1,6 +1,6 @@
 //! A disk that is slow, or hangs in a write to a tuple log, while the rest of its server runs.
 
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
 use std::{fs, ptr, thread};
@@ -10,6 +10,7 @@ use tuplelog_local::LocalOptions;
 use tuplelog_protocol::cluster::ClusterSettings;
 
 use crate::backlog::*;
+use crate::metrics::send_request;
 use crate::support::{TestCluster, wait_until};
 
 const PAYLOAD_BYTES: usize = 100;
@@ -18,9 +19,12 @@ const BATCH_LENGTH: i64 = 200;
 const WRITE_CALLS: [libc::c_long; 3] = [libc::SYS_pwrite64, libc::SYS_pwritev, libc::SYS_fdatasync];
 
 /// Traces the thread `tid` of a server of this test, and stops it at the start and the end of each
-/// write to call `should_continue`. If that returns false, the thread stays stopped until the calling
-/// one exits. Returns false if the server exits first.
-fn trace_writes(tid: libc::pid_t, should_continue: impl Fn() -> bool) -> bool {
+/// system call to pass its number and arguments to `should_continue`. If that returns false, the thread
+/// stays stopped until the calling one exits. Returns false if the server exits first.
+fn trace_calls(
+    tid: libc::pid_t,
+    mut should_continue: impl FnMut(libc::c_long, &[u64]) -> bool,
+) -> bool {
     let null = ptr::null_mut::<libc::c_void>();
     // SAFETY: these requests ignore both pointers.
     let send_request = |request| unsafe { libc::ptrace(request, tid, null, null) } == 0;
@@ -30,12 +34,19 @@ fn trace_writes(tid: libc::pid_t, should_continue: impl Fn() -> bool) -> bool {
     while send_request(request) && unsafe { libc::waitpid(tid, null.cast(), libc::__WALL) } == tid {
         let call = fs::read_to_string(format!("/proc/{tid}/syscall")).unwrap_or_default();
         let number = call.split(' ').next().and_then(|number| number.parse().ok());
-        if number.is_some_and(|number| WRITE_CALLS.contains(&number)) && !should_continue() {
+        let parse_argument = |word: &str| u64::from_str_radix(word.strip_prefix("0x")?, 16).ok();
+        let arguments = Vec::from_iter(call.split_whitespace().filter_map(parse_argument));
+        if number.is_some_and(|number| !should_continue(number, &arguments)) {
             return true;
         }
         request = libc::PTRACE_SYSCALL;
     }
     false
+}
+
+/// Like [`trace_calls`], for the calls in `WRITE_CALLS`.
+fn trace_writes(tid: libc::pid_t, should_continue: impl Fn() -> bool) -> bool {
+    trace_calls(tid, |number, _| !WRITE_CALLS.contains(&number) || should_continue())
 }
 
 /// Lists the threads of `server` whose names contain `pattern`, with those names.
@@ -127,19 +138,45 @@ fn server_whose_writes_hang_is_named_and_replaced_so_that_its_shards_survive_ano
     take_items(&cluster, BATCH_LENGTH, |_| PAYLOAD_BYTES);
 }
 
-/// Returns the bytes that the threads for the payload reads of `server` have read.
-fn sum_read_bytes(cluster: &TestCluster, server: &str) -> u64 {
-    let get_read_bytes = |(tid, _)| {
-        let counters = fs::read_to_string(format!("/proc/{tid}/task/{tid}/io")).unwrap();
-        counters.split_whitespace().nth(1).unwrap().parse::<u64>().unwrap()
-    };
-    list_threads(cluster, server, "disk-read").into_iter().map(get_read_bytes).sum()
+/// Tracks the length of the longest read from a chunk log by the threads for the payload reads of `server`.
+/// Their total is no measure of fetches: they also read a block for each uncached entry that is applied.
+/// The tracing ends when the result is dropped.
+fn trace_chunk_reads(cluster: &TestCluster, server: &str) -> Arc<AtomicU64> {
+    let max_length = Arc::new(AtomicU64::new(0));
+    let (attach_sender, attachments) = mpsc::channel::<()>();
+    for (tid, _) in list_threads(cluster, server, "disk-read") {
+        let (max_length, mut attach_sender) =
+            (Arc::downgrade(&max_length), Some(attach_sender.clone()));
+        let record_read = move |number, arguments: &[u64]| {
+            drop(attach_sender.take());
+            let Some(max_length) = max_length.upgrade() else { return false };
+            if let (libc::SYS_pread64, [descriptor, _, length, ..]) = (number, arguments)
+                && let Ok(path) = fs::read_link(format!("/proc/{tid}/fd/{descriptor}"))
+                && path.to_string_lossy().contains("/chunk-")
+            {
+                max_length.fetch_max(*length, Ordering::Relaxed);
+            }
+            true
+        };
+        thread::spawn(move || trace_calls(tid, record_read));
+    }
+    drop(attach_sender);
+    attachments.recv().unwrap_err();
+    max_length
+}
+
+/// Sums the applied indexes of the replicas of chunk shards on `server`.
+fn sum_applied_chunk_indexes(cluster: &TestCluster, server: &str) -> u64 {
+    let metrics = send_request(cluster, server, "GET /metrics HTTP/1.1");
+    let is_chunk_index = |line: &&str| line.contains("applied_index{") && line.contains("\"chunk-");
+    let parse_value = |line: &str| line.rsplit(' ').next().unwrap().parse::<u64>().unwrap();
+    metrics.lines().filter(is_chunk_index).map(parse_value).sum()
 }
 
 #[test]
 fn server_with_a_slow_disk_is_named_and_neither_leads_nor_reads_until_it_recovers() {
     const VALUE_BYTES: usize = 100_000;
-    let cluster = start_cluster("--cache-size=1KiB");
+    let cluster = start_cluster("--cache-size=1KiB --metrics-listen 127.0.0.1:0");
     let mut process = open_process(&cluster, "process");
     process.put_many((0..30).map(|id| create_item(id, VALUE_BYTES)).collect()).unwrap();
     let is_slow = Arc::new(AtomicBool::new(true));
@@ -166,15 +203,16 @@ fn server_with_a_slow_disk_is_named_and_neither_leads_nor_reads_until_it_recover
                 .iter()
                 .all(|shard| shard.leader.as_deref().is_some_and(|name| name != SERVERS[0]))
     });
-    let sum_all_bytes = || SERVERS.map(|server| sum_read_bytes(&cluster, server));
-    let initial_bytes = sum_all_bytes();
+    wait_until("the server has applied the chunks", || {
+        let [own, others @ ..] = SERVERS.map(|server| sum_applied_chunk_indexes(&cluster, server));
+        (own > 0 && others == [own; 2]).then_some(())
+    });
+    let max_lengths = SERVERS.map(|server| trace_chunk_reads(&cluster, server));
     for id in 0..30 {
         let item = create_item(id, VALUE_BYTES);
         assert_eq!(process.read(&template!["item", id, ANY]).unwrap(), item);
     }
-    let final_bytes = sum_all_bytes();
-    let has_read =
-        [0, 1, 2].map(|index| final_bytes[index] - initial_bytes[index] >= VALUE_BYTES as u64);
+    let has_read = max_lengths.map(|length| length.load(Ordering::Relaxed) >= VALUE_BYTES as u64);
     assert_eq!(has_read, [false, true, true]);
 
     is_slow.store(false, Ordering::Relaxed);

@@ -18,7 +18,7 @@ fn find_metrics_address(cluster: &TestCluster, server: &str) -> Option<String> {
     Some(log.split_once("http://")?.1.split_once("/metrics")?.0.to_owned())
 }
 
-fn send_request(cluster: &TestCluster, server: &str, request: &str) -> String {
+pub fn send_request(cluster: &TestCluster, server: &str, request: &str) -> String {
     let address = wait_until("the address is logged", || find_metrics_address(cluster, server));
     let mut socket = TcpStream::connect(address).unwrap();
     socket.write_all(format!("{request}\r\nHost: test\r\n\r\n").as_bytes()).unwrap();
