@@ -24,7 +24,8 @@ For `atoi`, the last of these was tried, and the others were rejected by reasoni
 they name and the program files for `TUPLELOG_RANK` and `TUPLELOG_SIZE`. After a match, a worker starts with the true values, and a spare exits before its program starts.
 A refusal would fail a right program that only prints the variable. Dropping the spares at the submission would make `run --resume` differ from a stored job.
 
-**A regression.** The first version recognized `tuplelog exec` only as the first word, so `env X=1 tuplelog exec` lost its spares. A model that tested the change found that. Only the words before it are searched now.
+**A regression.** The first version recognized `tuplelog exec` only as the first word, so `env X=1 tuplelog exec` lost its spares. A model that tested the change found that. My repair searched only the words before it, and a second reader showed that a wrapper script then got the placeholder from its
+program file, or by expanding its arguments. Now only `env`, `nice` and `numactl` may precede it.
 
 **What remains.** A library, a module, or a model that a script starts and that is no `--program-file`; and an executable with a static client, which has those names itself.
 `test_atoi_in_an_undeclared_model_gives_no_two_workers_one_rank` is expected to fail. A search of the pinned files by the client at its open, followed by a new start with the true values, is left to try.

@@ -77,3 +77,11 @@ def test_script_under_exec_keeps_its_spares(space: Space, wrapper: list[str]) ->
     space.submit_job(*arguments[:index], *wrapper, *arguments[index:])
     assert "no spares" not in space.wait_for_job()
     assert sorted(space.read_all(("rank", int))) == [("rank", 0), ("rank", 1)]
+
+
+def test_wrapper_of_exec_gets_its_rank_from_a_program_file(space: Space) -> None:
+    write_file(space, "rank.sh", 'echo "$TUPLELOG_RANK" >> ranks')
+    write_file(space, "wrapper.sh", '. ./rank.sh; exec "$@"')
+    options = f"-n 2 --spares --program-file rank.sh -- sh wrapper.sh {IN_SCRATCH[3:]}"
+    space.run_job(*create_arguments(space, options, "true")).check_returncode()
+    assert sorted(space.read_lines("ranks")) == ["0", "1"]

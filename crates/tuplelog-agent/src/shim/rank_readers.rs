@@ -12,6 +12,8 @@ use tuplelog_protocol::job::environment;
 use crate::directory::WorkerMetadata;
 
 const RANK_VARIABLES: [&str; 2] = [environment::RANK, environment::SIZE];
+/// These start the rest of their command unchanged. Any other wrapper may read a variable, or expand its arguments.
+const TRANSPARENT_WRAPPERS: [&str; 3] = ["env", "nice", "numactl"];
 /// The further words of a command are data files.
 const MAX_WORD_COUNT: usize = 16;
 /// Of a file that is no ELF file, only the first block is read.
@@ -26,13 +28,12 @@ pub(super) fn is_rank_reader(metadata: &WorkerMetadata) -> bool {
     if metadata.get_variable(environment::RANK) != Some(environment::UNKNOWN_UNTIL_OPEN) {
         return false;
     }
-    // `tuplelog exec` sets the variables after its open, so only a wrapper before it, such as `env`, gets the placeholders.
     let command = &metadata.launch.command;
-    let client_index = (0..command.len()).find(|&index| {
-        Path::new(&command[index]).ends_with("tuplelog")
-            && (index == 0 || command.get(index + 1).is_some_and(|word| word == "exec"))
-    });
-    let command = &command[..client_index.unwrap_or(command.len())];
+    // `tuplelog exec` sets the variables after its open.
+    let program = command.iter().find(|word| !is_transparent_prefix(word));
+    if program.is_some_and(|word| Path::new(word).ends_with("tuplelog")) {
+        return false;
+    }
     let directory = Path::new(metadata.launch.working_directory.as_deref().unwrap_or("."));
     let search_path =
         metadata.get_variable("PATH").map(Into::into).or_else(|| std::env::var_os("PATH"));
@@ -42,13 +43,19 @@ pub(super) fn is_rank_reader(metadata: &WorkerMetadata) -> bool {
         candidates.map(|path| directory.join(path).join(word)).find(|path| path.is_file())
     };
     let program_files =
-        metadata.get_variable(environment::PROGRAM_FILES).filter(|_| client_index.is_none());
-    let program_files = program_files.unwrap_or_default().lines();
+        metadata.get_variable(environment::PROGRAM_FILES).unwrap_or_default().lines();
     let words = command.iter().take(MAX_WORD_COUNT).map(String::as_str).chain(program_files);
     let mut paths =
         words.map(|word| directory.join(word)).chain(command.first().and_then(find_program));
     command.iter().any(|word| is_named_in_script(word.as_bytes()))
         || paths.any(|path| is_named_in_file(&path))
+}
+
+/// Returns whether `word` is one of [`TRANSPARENT_WRAPPERS`], or can only be an argument of one.
+fn is_transparent_prefix(word: &str) -> bool {
+    let is_argument = word.starts_with('-') || word.contains('=') || word.parse::<u32>().is_ok();
+    (is_argument && !is_named_in_script(word.as_bytes()))
+        || TRANSPARENT_WRAPPERS.iter().any(|name| Path::new(word).ends_with(name))
 }
 
 fn is_named_in_file(path: &Path) -> bool {
