@@ -213,3 +213,4 @@ subject a later one may supersede an earlier one. [The manual](../README.md#docu
 - [Past figures: separate machines](figures-separate-machines.md)
 - [Past figures: deep servers](figures-depth.md)
 - [The main job at its full rate, with its real tuple sizes](full-rate.md)
+- [The recorded check of 0.12.1](last-recorded-check.md)

@@ -121,3 +121,26 @@ a replica in the rack commits at the speed of that one. That this held up the fe
 
 **Step 1 still does not hold.** The rate is carried before the fault, but the calls are over 2 s in every run, the rate after the fault is 2 to 10% short, and one recovery is over 12 s. The obstacles above stand. So steps 2 to 4 were not
 run on separate machines. These runs took 140 core-hours.
+
+## Twice what one machine carries
+
+Step 3 ran on one machine of 32 cores with 78 GiB of free disk: 6,400 workers and 20 servers, with heavy-tailed tuples. One closed loop on a contended host carried 24,600 calls/s, so 50,000 were offered, which is 1.5 to 2.1 times
+what the runs carried. [Performance](../docs/reference/performance.md#0121-on-one-machine) has the command. Every run with a report was verified, and restarted no survivor.
+
+| Build; checkpoints | Survivors before and after the fault, thousand/s | Last caught up, s | Longest call, s | Evicted at the end, of 19 |
+|---|---|---|---|---|
+| 0.9.0; 512 KiB | 18, 16 | 60.1 | 35.8 | 5 |
+| | 26, 29 | 41.2 | 26.0 | 1 |
+| | 25, 27 | 43.4 | 28.6 | 2 |
+| 1bdf8202; 512 KiB | **no report** | | | |
+| 1bdf8202; 128 KiB | 17, 32 | 17.8 | 17.6 | 10 |
+| | 24, 33 | 13.1 | 15.3 | 9 |
+| 04ffa023; 512 KiB, on another machine | 23, 23 | 30.3 | 30.5 | 2 |
+| | 39, 27 | 38.4 | 30.9 | 7 |
+| | 36, 28 | 23.1 | 27.6 | 6 |
+
+The rate levels off, and the recovery stays under 60 s. The first six runs were alternated, but the checkpoints were reduced after the failure, so **no row compares with 0.9.0**.
+
+- **The run without a report** wrote almost nothing for 140 s, and logged that the control shard had no leader, while the host withheld 22% of the processors. It then filled the disk. The cause is unknown.
+- **Healthy servers are evicted,** and more often than in 0.9.0, although all share one disk and the same cores. The cause is unknown, and 0.12.0 was not run. The rule for congested servers is limited to a tenth of them.
+- **The disk limits the checkpoints.** Its free space fell until the load ended, so no run shows a steady state. Checkpoints of 2 MB filled it. With 1 MB a closed loop recovered in 47 s, partly after the load had ended.

@@ -71,7 +71,7 @@ An agent adds a link report to every fifth heartbeat, and its home forwards that
 That probably explains the local detections of 10.2 and 10.3 s. The home now adds a renewal of the agent, which has an age, and the report then renews nothing. That needs no new message.
 
 The age is measured on one clock, from the arrival of the report at the home until the heartbeat is built, so it never exceeds the true one. The agent is therefore still silent for the whole lease.
-The report of an older server has no renewal, and counts from its arrival as before. The gain is up to 0.5 s if the control leader survives. It is shown with the service alone, and was not measured.
+The report of an older server has no renewal, and counts from its arrival as before. The gain is up to 0.5 s if the control leader survives. It is shown with the service alone. [At the full rate](full-rate.md#the-release-with-all-fences), the detection then ended by 10.1 s.
 
 ## What was not done
 
