@@ -8,7 +8,7 @@ capped links, and a relay that delays, reorders and duplicates packets. The mach
 | 702568c9 (0.12.0) | 70 | 195,000 | 1,845 | No violation. Eleven more failed for faults of the scripts. |
 | b0d7d3d9 | 16 | 108,000 | 479 | No tuple was lost or repeated, and the longest recovery took 52 s. One replaced incarnation [got the wrong error](bugs/replaced-gang-gets-sync-error.md). One run gave no result. |
 
-**The run without a result** had power losses, and reached its timeout of 430 s at a load of 200 to 640. Its record was on a private tmpfs, and is gone, so a hang of the product is not excluded. The same seed and three others then passed.
+**The run without a result** had power losses, and reached its timeout of 430 s at a load of 200 to 380. Its record was on a private tmpfs, and is gone, so a hang of the product is not excluded. The same seed and three others then passed.
 
 Five tests of the rolling upgrade from 0.9.0 and of the recorded job passed on b0d7d3d9.
 
