@@ -72,3 +72,8 @@ The test now waits for that copy to appear and to vanish before it resumes.
 
 `test_crash_loop_with_three_checkpoints_fails_its_job` once reached its timeout: its 15th incarnation waited for the sync of the machine's file systems, which other tests had filled. Its program writes no
 output that matters, so it now turns that sync off. The timeout is unchanged.
+
+## Two workers on one agent
+
+`drained_agent_hands_over_its_workers_and_takes_new_ones_once_activated` once failed before its drain, while the host withheld half of the processors: both workers had started on one agent. The other was probably
+silent at that instant, and the placement rightly avoids such an agent. Each agent now has one slot and one spare slot, so the start has only the placement that the test assumes.

@@ -82,7 +82,9 @@ fn command_that_fails_on_every_agent_fails_the_job_and_quarantines_none() {
 
 #[test]
 fn drained_agent_hands_over_its_workers_and_takes_new_ones_once_activated() {
-    let cluster = TestCluster::start(2);
+    // With more slots, both workers start on one agent if the other is briefly silent.
+    let options = LocalOptions { agent_count: 2, slot_count: 1, ..Default::default() };
+    let cluster = TestCluster::start_with(options);
     let job = cluster.spawn_job("-n 2");
     assert_eq!((cluster.add_term(0, 1), cluster.add_term(1, 2)), (1, 2));
     let [moved, survivor] =
