@@ -75,5 +75,5 @@ output that matters, so it now turns that sync off. The timeout is unchanged.
 
 ## Two workers on one agent
 
-`drained_agent_hands_over_its_workers_and_takes_new_ones_once_activated` once failed before its drain, while the host withheld half of the processors: both workers had started on one agent. The other was probably
-silent at that instant, and the placement rightly avoids such an agent. Each agent now has one slot and one spare slot, so the start has only the placement that the test assumes.
+`drained_agent_hands_over_its_workers_and_takes_new_ones_once_activated` once failed before its drain, while the host withheld half of the processors: both workers had started on one agent. The links of the other were probably
+suspected at that instant, and the placement ranks that above the number of processes. My first guess, a silent agent, was wrong: new workers do not avoid one. Each agent now has one slot and one spare slot, so the start has only the placement that the test assumes. Its workers now move to spare slots, and it no longer shows that workers spread over agents with free slots.

@@ -82,7 +82,7 @@ fn command_that_fails_on_every_agent_fails_the_job_and_quarantines_none() {
 
 #[test]
 fn drained_agent_hands_over_its_workers_and_takes_new_ones_once_activated() {
-    // With more slots, both workers start on one agent if the other is briefly silent.
+    // With more slots, both workers start on one agent if the links of the other are briefly suspected.
     let options = LocalOptions { agent_count: 2, slot_count: 1, ..Default::default() };
     let cluster = TestCluster::start_with(options);
     let job = cluster.spawn_job("-n 2");
